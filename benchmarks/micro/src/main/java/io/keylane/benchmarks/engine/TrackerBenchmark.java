@@ -83,7 +83,7 @@ public class TrackerBenchmark extends EngineBenchmark {
             client,
             services,
             new OutboxTarget(),
-            new KeyMonitor(System::nanoTime, Long.MAX_VALUE, 2, (records, drainNanos) -> {}),
+            new KeyMonitor(System::nanoTime, Long.MAX_VALUE, 2, (records, queueLength, drainNanos) -> {}),
             new InputFlows(1, 1, () -> new FlowController(1, 1, new DrainBudget(1, 0), 1, 0)),
             function);
     private final KeyedOperator operator = createOperator(function);

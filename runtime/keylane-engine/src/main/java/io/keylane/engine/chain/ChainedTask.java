@@ -18,7 +18,6 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +55,7 @@ final class ChainedTask implements TaskInput {
     /** Other threads read it for statistics. */
     private final List<Task> fragments = new CopyOnWriteArrayList<>();
 
-    private final long[] creditBytes;
+    private final FragmentCredits credits;
 
     /** The calls before the fragments exist; null afterwards. */
     private @Nullable List<Runnable> earlyCalls = new ArrayList<>();
@@ -64,7 +63,6 @@ final class ChainedTask implements TaskInput {
     /** The checkpoints of the fragments, until the last one has reported. */
     private final Map<Long, List<TaskCheckpoint>> checkpointsByEpoch = new HashMap<>();
 
-    private long sourceCreditBytes;
     private boolean isClosed;
 
     ChainedTask(TaskFactory factory, StateClient client, List<? extends TaskListener> listeners) {
@@ -75,9 +73,7 @@ final class ChainedTask implements TaskInput {
         this.factory = factory;
         router = new FragmentRouter(taskIndex, assignment.keyGroupOwners(), listeners.size());
 
-        creditBytes = new long[listeners.size()];
-        Arrays.fill(creditBytes, factory.limits().outputCreditBytes());
-        sourceCreditBytes = factory.limits().outputCreditBytes();
+        credits = new FragmentCredits(listeners.size(), factory.limits().outputCreditBytes());
         for (TaskListener listener : listeners) {
             receivers.add(new Receiver(inputs.size()));
             inputs.add(new FragmentInput(taskIndex, listener));
@@ -191,17 +187,6 @@ final class ChainedTask implements TaskInput {
         }
     }
 
-    /**
-     * Whatever a fragment has drained is sent, so only the sources can wait for credit. They get that of the first exchange,
-     * unless a later one is exhausted. The credit of a later exchange says nothing about their own number of bytes.
-     */
-    private void updateSourceCredit() {
-        long lowestBytes = Arrays.stream(creditBytes).min().orElseThrow();
-        long newCreditBytes = lowestBytes > 0 ? creditBytes[0] : lowestBytes;
-        fragments.get(0).grantOutputCredit(0, newCreditBytes - sourceCreditBytes);
-        sourceCreditBytes = newCreditBytes;
-    }
-
     private final class Receiver implements ExchangeReceiver {
         private final int index;
 
@@ -226,8 +211,8 @@ final class ChainedTask implements TaskInput {
 
         @Override
         public void grantOutputCredit(int flowIndex, long byteCount) {
-            creditBytes[index] += byteCount;
-            callFragments(ChainedTask.this::updateSourceCredit);
+            credits.addCredit(index, byteCount);
+            callFragments(() -> credits.updateFragments(fragments));
         }
     }
 
@@ -300,9 +285,9 @@ final class ChainedTask implements TaskInput {
                 sentWatermark = WatermarkEncoding.encodeDelayed(drained.watermark(), outputDelayMillis);
             }
             List<ExchangeMessage.RecordChunk> chunks = router.takeChunks(index + 1, drained.epoch());
-            chunks.forEach(chunk -> creditBytes[index] -= PendingBytes.countChunk(chunk));
+            chunks.forEach(chunk -> credits.addCredit(index, -PendingBytes.countChunk(chunk)));
             listeners.get(index).emitOutput(drained.epoch(), chunks, sentWatermark, true);
-            updateSourceCredit();
+            credits.updateFragments(fragments);
         }
     }
 }

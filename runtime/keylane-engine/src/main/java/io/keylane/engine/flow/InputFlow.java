@@ -9,6 +9,9 @@ public final class InputFlow {
     /** Windows and credits let a flow reach this multiple of a constant limit. */
     private static final int MAX_OVERDRAFT_FACTOR = 4;
 
+    /** However much other tasks have sent, a task's own partitions may use this fraction of its limit. */
+    private static final int LOCAL_SHARE_DIVISOR = 8;
+
     /** Receives the finished bytes of one sending worker. */
     public interface CreditConsumer {
         void acceptCredit(int flowIndex, int senderIndex, long byteCount);
@@ -21,6 +24,8 @@ public final class InputFlow {
     private boolean hasCredit;
     private long unfinishedCount;
     private long unfinishedBytes;
+    private long unfinishedLocalBytes;
+    private long finishedCount;
 
     private long burstFetchedBytes;
     private boolean hasMadeCalls;
@@ -51,9 +56,12 @@ public final class InputFlow {
         return largeWrites;
     }
 
-    public void startRecord(int serializedBytes) {
+    /** {@code senderIndex} is negative unless the record came through the exchange. */
+    public void startRecord(int senderIndex, int serializedBytes) {
+        long byteCount = PendingBytes.countRecords(1, serializedBytes);
         unfinishedCount++;
-        unfinishedBytes += PendingBytes.countRecords(1, serializedBytes);
+        unfinishedBytes += byteCount;
+        unfinishedLocalBytes += senderIndex < 0 ? byteCount : 0;
     }
 
     /** Counts a large value that a record has read from storage. */
@@ -75,6 +83,8 @@ public final class InputFlow {
         long byteCount = PendingBytes.countRecords(1, serializedBytes);
         unfinishedCount--;
         unfinishedBytes -= byteCount;
+        unfinishedLocalBytes -= senderIndex < 0 ? byteCount : 0;
+        finishedCount++;
         roundFinishedCount++;
         roundBlockedCount += wasBlocked ? 1 : 0;
         roundFinishedBytes += byteCount;
@@ -84,6 +94,10 @@ public final class InputFlow {
             creditBytesBySender[senderIndex] += byteCount;
             hasCredit = true;
         }
+    }
+
+    public long getFinishedCount() {
+        return finishedCount;
     }
 
     public long getUnfinishedCount() {
@@ -115,7 +129,12 @@ public final class InputFlow {
 
     /** Returns how much the task's own sources or timers may add. */
     public long getFreeBytes() {
-        return controller.getLimitBytes() - unfinishedBytes;
+        long limitBytes = controller.getLimitBytes();
+        long localShareBytes = limitBytes / LOCAL_SHARE_DIVISOR;
+        // The share does not apply to a limit of a few records, which only a slow key or large values cause.
+        return localShareBytes < FlowController.MIN_WINDOW_BYTES
+                ? limitBytes - unfinishedBytes
+                : Math.max(limitBytes - unfinishedBytes, localShareBytes - unfinishedLocalBytes);
     }
 
     /**

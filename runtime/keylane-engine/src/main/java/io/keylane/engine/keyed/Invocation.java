@@ -49,6 +49,9 @@ public final class Invocation {
     /** Whether the input is a processing-time timer, which waits in its key's queue like a record. */
     boolean isProcessingTimer;
 
+    /** For a timer, the consecutive timers before it that each waited for a request and then set their successor as due. */
+    int slowChainLength;
+
     /** Whether the timer was deleted after it became due. */
     boolean isCancelled;
 
@@ -115,6 +118,10 @@ public final class Invocation {
 
     public int getFlowIndex() {
         return flowIndex;
+    }
+
+    public int getKeyGroup() {
+        return key.shard;
     }
 
     public int getPartition() {

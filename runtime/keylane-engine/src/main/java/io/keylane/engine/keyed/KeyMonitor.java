@@ -18,7 +18,7 @@ public final class KeyMonitor {
 
     /** Is told of a queue that is far above its bound and needs {@code drainNanos}, once per wait of its key. */
     public interface OverloadListener {
-        void handleOverloadedKey(List<Invocation> firstRecords, long drainNanos);
+        void handleOverloadedKey(List<Invocation> firstRecords, int queueLength, long drainNanos);
     }
 
     private final LongSupplier clock;
@@ -65,6 +65,10 @@ public final class KeyMonitor {
     void countRecord(Invocation record) {
         hotKeys.countRecord(record.key);
         slowKeys.countRecord(record.flowIndex);
+    }
+
+    double computeDrainableCount(KeyQueue queue, long durationNanos) {
+        return slowKeys.computeDrainableCount(queue, durationNanos);
     }
 
     void recordWait(KeyQueue queue, boolean isCall) {

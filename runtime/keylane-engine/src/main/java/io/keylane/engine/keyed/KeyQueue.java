@@ -23,13 +23,18 @@ final class KeyQueue {
     /** Whether the key has waited for a dependent read, so that its blocked records have shadows. */
     boolean isRunningAhead;
 
-    /** The records that have joined the queue, and those of them that have acquired the key. */
+    /** Whether an owner has waited for a request of one of its callbacks. */
+    boolean hasDependentWait;
+
+    /** The records and timers that have joined the queue, and those of them that have acquired the key. */
     long addedCount;
 
     long startedCount;
 
-    /** Has bit {@code flowIndex} modulo 64 of each record that has joined the queue. */
+    /** Has bit {@code flowIndex} modulo 64 of each record that has joined the queue. Timers have a {@link TimerQueueLimit}. */
     private long flowMask;
+
+    private int timerCount;
 
     /** The invocation whose first callback has started and whose last has not finished. */
     private @Nullable Invocation owner;
@@ -42,9 +47,14 @@ final class KeyQueue {
         this.key = key;
     }
 
-    /** Returns the number of records that have not started. */
+    /** Returns the number of records and timers that have not started. */
     int getLength() {
         return (int) (addedCount - startedCount);
+    }
+
+    /** Returns the number of due timers that have not started. */
+    int getTimerCount() {
+        return timerCount;
     }
 
     /** Adds the invocations that will probably run next to {@code batch}, until it has {@code maxSize} elements. */
@@ -62,7 +72,11 @@ final class KeyQueue {
 
     void addRecord(Invocation record) {
         addedCount++;
-        flowMask |= 1L << record.flowIndex;
+        if (record.isProcessingTimer) {
+            timerCount++;
+        } else {
+            flowMask |= 1L << record.flowIndex;
+        }
         if (lastRecord == null) {
             firstRecord = record;
         } else {
@@ -75,7 +89,7 @@ final class KeyQueue {
         return (flowMask & (1L << flowIndex)) != 0;
     }
 
-    /** Returns the first blocked records of each partition. */
+    /** Returns the first blocked records of each partition, and the first event-time timer. */
     List<Invocation> listBlockedRecords(int maxCountPerPartition) {
         List<Invocation> records = new ArrayList<>();
         Map<Integer, Integer> countsByPartition = new HashMap<>();
@@ -84,6 +98,9 @@ final class KeyQueue {
                 records.add(record);
             }
         });
+        if (dueTimers != null) {
+            records.add(dueTimers.firstEntry().getValue());
+        }
         return records;
     }
 
@@ -98,6 +115,8 @@ final class KeyQueue {
             dueTimers = new TreeMap<>(Arrays::compareUnsigned);
         }
         dueTimers.put(timerKey, timer);
+        addedCount++;
+        timerCount++;
     }
 
     /** Returns a due timer that has not started. */
@@ -124,13 +143,14 @@ final class KeyQueue {
             return;
         }
         owner = invocation;
+        startedCount++;
+        timerCount -= invocation.timerKey != null || invocation.isProcessingTimer ? 1 : 0;
         if (invocation.timerKey != null) {
             Objects.requireNonNull(dueTimers).remove(invocation.timerKey);
             if (dueTimers.isEmpty()) {
                 dueTimers = null;
             }
         } else {
-            startedCount++;
             firstRecord = invocation.nextRecord;
             // A dead object in the old generation would otherwise keep all later records of a busy key alive.
             invocation.nextRecord = null;

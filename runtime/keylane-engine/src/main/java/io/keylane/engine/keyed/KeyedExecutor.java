@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
@@ -42,13 +43,22 @@ public final class KeyedExecutor implements TimerExecutor {
     /** The records whose cache entries are prefetched together, and the callbacks of a key before the next has its turn. */
     private static final int BATCH_SIZE = 48;
 
+    /** A longer chain of timers that each wait for a request delays a checkpoint like the queue of a slow key. */
+    private static final int MAX_SLOW_CHAIN_LENGTH = 4;
+
     /** Is told of progress. */
     public interface Listener {
         /** A read has returned or a key has become ready, so more work may be able to run. */
         void handleProgress();
 
-        /** A record has arrived. */
-        default void handleStartedRecord(int partition, long offset) {}
+        /** A record has arrived, or a timer has become due. */
+        default void handleStartedRecord(Invocation invocation) {}
+
+        /** {@code invocation} waits for a request of one of its callbacks, and a queue waits for its key. */
+        default void handleSlowRecord(Invocation invocation) {}
+
+        /** A callback of {@code invocation} has returned. */
+        default void handleCallbackEnd(Invocation invocation) {}
 
         /**
          * {@code invocation} has read or written {@code valueBytes}, at least {@link EffectBudget#LARGE_EFFECT_BYTES}.
@@ -70,6 +80,8 @@ public final class KeyedExecutor implements TimerExecutor {
     private final FunctionRunner runner;
     private final RunAhead runAhead;
     private final EffectApplier effects;
+    private final TimerQueueLimit eventTimerLimit;
+    private final TimerQueueLimit processingTimerLimit;
 
     private final WatermarkEpochs watermarkEpochs = new WatermarkEpochs();
     private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
@@ -88,6 +100,7 @@ public final class KeyedExecutor implements TimerExecutor {
     private long pendingCount;
     private long blockedCount;
     private long pendingInputBytes;
+    private long slowChainTimerCount;
 
     public KeyedExecutor(
             EpochQueue epochs,
@@ -111,6 +124,8 @@ public final class KeyedExecutor implements TimerExecutor {
             listener.handleProgress();
         });
         runner = new FunctionRunner(loader, services, outboxTarget);
+        eventTimerLimit = new TimerQueueLimit(monitor);
+        processingTimerLimit = new TimerQueueLimit(monitor);
         runAhead = new RunAhead(loader, runner);
         effects = new EffectApplier(cache, services.collections, timers, this::enqueueDueTimer);
     }
@@ -125,8 +140,8 @@ public final class KeyedExecutor implements TimerExecutor {
         boolean isTimer = invocation.timerKey != null || invocation.isProcessingTimer;
         InputFlow flow = isTimer ? flows.getTimerFlow() : flows.findSourceFlow(invocation.partition);
         invocation.flowIndex = flow.getIndex();
-        flow.startRecord(invocation.byteCount);
-        listener.handleStartedRecord(invocation.partition, invocation.offset);
+        flow.startRecord(invocation.senderIndex, invocation.byteCount);
+        listener.handleStartedRecord(invocation);
         invocation.epoch.addPendingWork();
         pendingCount++;
         pendingInputBytes += invocation.byteCount;
@@ -155,6 +170,8 @@ public final class KeyedExecutor implements TimerExecutor {
     public void releaseHeldRecords() {
         List<Invocation> records = heldRecords;
         heldRecords = new ArrayList<>();
+        eventTimerLimit.finishEpoch();
+        processingTimerLimit.finishEpoch();
 
         // A table never shrinks, and one that a burst has enlarged is not in the processor's cache.
         queues = new HashMap<>(queues);
@@ -227,6 +244,16 @@ public final class KeyedExecutor implements TimerExecutor {
         return effects.getDueTimersSet();
     }
 
+    @Override
+    public long getSlowChainTimerCount() {
+        return slowChainTimerCount;
+    }
+
+    @Override
+    public boolean canQueueTimer(TimeDomain domain) {
+        return (domain == TimeDomain.EVENT_TIME ? eventTimerLimit : processingTimerLimit).canAcceptTimer();
+    }
+
     public long getTimersSetByRecords() {
         return effects.getTimersSetByRecords();
     }
@@ -239,6 +266,7 @@ public final class KeyedExecutor implements TimerExecutor {
         if (timer.timerKey == null) {
             startTimer(timer);
             submitRecord(timer);
+            processingTimerLimit.checkQueue(Objects.requireNonNull(timer.queue));
             return true;
         }
         if (timer.key.operator.getCursor(timer.key.shard, timers.getCursor()).isDue(timer.timerKey)) {
@@ -252,6 +280,7 @@ public final class KeyedExecutor implements TimerExecutor {
         timer.setWatermark(((Timer) timer.input).timeMillis() - 1, watermarks.getExpiryLimit());
         enqueueTimer(queue, timer, watermarkEpochs.getEpoch(timer.watermark));
         admittedTimers.add(timer);
+        eventTimerLimit.checkQueue(queue);
         return true;
     }
 
@@ -327,6 +356,8 @@ public final class KeyedExecutor implements TimerExecutor {
     private void enqueueDueTimer(Invocation cause, byte[] timerKey, Epoch epoch, long watermark) {
         Invocation timer = Invocation.createTimer(cause.key, epoch, timerKey, StorageKeys.decodeKey(timerKey));
         timer.setWatermark(watermark, watermarks.getExpiryLimit());
+        timer.slowChainLength = cause.timerKey != null && cause.writeSet != null ? cause.slowChainLength + 1 : 0;
+        slowChainTimerCount += timer.slowChainLength > MAX_SLOW_CHAIN_LENGTH ? 1 : 0;
         enqueueTimer(Objects.requireNonNull(cause.queue), timer, Objects.requireNonNull(cause.watermarkEpoch));
         awaitTimerReads(timer);
     }
@@ -392,6 +423,10 @@ public final class KeyedExecutor implements TimerExecutor {
         if (queue.awaitsCall()) {
             getFlow(owner).recordCall();
         }
+        queue.hasDependentWait = true;
+        if (queue.getLength() >= SlowKeys.MIN_QUEUE_LENGTH) {
+            listener.handleSlowRecord(owner);
+        }
         monitor.recordWait(queue, queue.awaitsCall());
         if (runner.isPrefetchEnabled && !queue.isRunningAhead && owner.hasRecentRead()) {
             queue.isRunningAhead = true;
@@ -403,6 +438,7 @@ public final class KeyedExecutor implements TimerExecutor {
         WriteSet writeSet = invocation.writeSet == null ? spareWriteSet : invocation.writeSet;
         if (!invocation.isCancelled && invocation.callback != null) {
             runner.runCallback(invocation, writeSet);
+            listener.handleCallbackEnd(invocation);
             loader.awaitReads(invocation);
             if (invocation.callback != null || invocation.outstandingReadCount > 0) {
                 if (invocation.writeSet == null) {

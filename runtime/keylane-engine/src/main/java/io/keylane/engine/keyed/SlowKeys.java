@@ -115,6 +115,14 @@ final class SlowKeys {
         return (long) limit;
     }
 
+    /** Returns how many records a slow key finishes in {@code durationNanos}, or infinity if that is not measured. */
+    double computeDrainableCount(KeyQueue queue, long durationNanos) {
+        ArrayDeque<Wait> waits = queue.hasDependentWait ? waitsByQueue.get(queue) : null;
+        return waits == null || waits.size() < MIN_WAIT_COUNT
+                ? Double.POSITIVE_INFINITY
+                : computeRecordsPerNano(queue, waits.getFirst()) * durationNanos;
+    }
+
     /** Returns the keys whose queue has reached half of its bound. */
     List<KeyReport> reportKeys() {
         List<KeyReport> reports = new ArrayList<>();
@@ -146,7 +154,7 @@ final class SlowKeys {
         if (previous.waitCount() + 1 >= MIN_WAIT_COUNT
                 && clock.getAsLong() - previous.startNanos() >= MIN_OVERLOAD_NANOS) {
             listener.handleOverloadedKey(
-                    queue.listBlockedRecords(MAX_REPORTED_RECORDS_PER_PARTITION), (long) drainNanos);
+                    queue.listBlockedRecords(MAX_REPORTED_RECORDS_PER_PARTITION), queue.getLength(), (long) drainNanos);
         }
         return new Overload(previous.startNanos(), previous.waitCount() + 1);
     }
@@ -158,7 +166,8 @@ final class SlowKeys {
             addedCount +=
                     queue.hasFlow(flowIndex) ? flowAddedCounts[flowIndex] - since.flowAddedCounts()[flowIndex] : 0;
         }
-        return (queue.addedCount - since.keyAddedCount() + 1.0) / addedCount;
+        // The count of the key includes its timers.
+        return Math.min(1, (queue.addedCount - since.keyAddedCount() + 1.0) / addedCount);
     }
 
     /**

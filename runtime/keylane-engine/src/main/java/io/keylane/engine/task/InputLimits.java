@@ -27,6 +27,9 @@ final class InputLimits {
 
     /** Returns whether any limit has risen. */
     boolean finishRound(long durationNanos, long addedEpochBytes, long nowNanos) {
+        if (parts.chainedOutput != null) {
+            parts.chainedOutput.finishRound(parts.flows.getFlow(0), parts.flows.getTimerFlow());
+        }
         long callLimit = updateCallLimit();
         long finishedBytes = 0;
         long finishedCount = 0;
@@ -47,7 +50,7 @@ final class InputLimits {
                     durationNanos,
                     finishedBytes / (flow == parts.flows.getTimerFlow() ? 1 : parts.flows.getSourceFlowCount()),
                     addedEpochBytes,
-                    parts.replayMarks.computeRecordLimit(flowIndex),
+                    parts.overloads.computeRecordLimit(flowIndex),
                     Math.min(
                             parts.keyMonitor.computeRecordLimit(flowIndex),
                             flow.hasMadeCalls() ? Math.min(callLimit, readLimit) : readLimit),

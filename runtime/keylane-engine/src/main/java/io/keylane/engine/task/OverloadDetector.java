@@ -2,18 +2,21 @@ package io.keylane.engine.task;
 
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.InputFlow;
+import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.OverloadException;
 import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Sets {@link ReplayMarks} on a task's expensive records, and ends the attempt if too many of them were admitted. A record
- * causes at most one rollback, so the job makes progress.
+ * causes at most one rollback, so the job makes progress. The rest of its burst causes another only to save the heap.
  *
  * <p>Thread ownership: the task's loop.
  */
@@ -21,37 +24,81 @@ final class OverloadDetector {
     /** Records are marked once this fraction of the budget is used, so that a rollback has marks in many partitions. */
     private static final int MARKING_DIVISOR = 4;
 
+    /** After a rollback, a task admits what a slow key finishes in this time, or {@link #SLOW_KEY_RECORD_LIMIT} records. */
+    private static final long SLOW_KEY_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final int SLOW_KEY_RECORD_LIMIT = 8;
+
+    /** Bounds the time for which a flow is replayed at its lowest limit. */
+    private static final int MAX_REPLAY_COUNT = 8192;
 
     private final EffectBudget budget;
     private final ReplayMarks marks;
+    private final InputFlows flows;
+    private final ReplayMarks.FlowId[] flowIds;
+    private final int taskIndex;
+
+    /** The finished records of each flow at the barrier of the last completed checkpoint, and at each later barrier. */
+    private final TreeMap<Long, long[]> finishedCountsByEpoch = new TreeMap<>();
+
     private long chargedBytes;
 
-    OverloadDetector(TaskContext context) {
+    OverloadDetector(TaskContext context, InputFlows flows) {
+        this.flows = flows;
         budget = context.environment().effectBudget();
         marks = context.environment().replayMarks();
+        taskIndex = context.taskIndex();
+        Fragment fragment = context.fragment();
+        flowIds = new ReplayMarks.FlowId[flows.getFlowCount()];
+        Arrays.setAll(
+                flowIds, flowIndex -> new ReplayMarks.FlowId(fragment == null ? 0 : fragment.getIndex(), flowIndex));
         ControlMessage.Assignment assignment = context.assignment();
+        recordBarrier(assignment.parent().epoch());
         marks.startAttempt(
                 assignment.attempt(),
                 assignment.parent().epoch(),
                 assignment.workers().stream()
                         .mapToInt(worker -> worker.tasks().length)
                         .sum(),
+                findLocalTasks(context),
+                assignment.keyGroupOwners(),
                 partition -> findStartOffset(context, partition));
     }
 
+    /** Returns how many records of one flow the task may have pending after a rollback. */
+    long computeRecordLimit(int flowIndex) {
+        return marks.computeRecordLimit(flowIds[flowIndex]);
+    }
+
+    void observeRecord(Invocation invocation) {
+        marks.observeRecord(getFlowId(invocation), taskIndex, invocation.getPartition(), invocation.getOffset());
+    }
+
+    void observeSlowRecord(Invocation invocation) {
+        marks.observeExpensiveRecord(getFlowId(invocation), SLOW_KEY_RECORD_LIMIT);
+    }
+
     /**
-     * Follows a read or write of {@code valueBytes}, after which the task uses {@code taskBytes} of the budget.
+     * Follows a read or write of {@code valueBytes}.
      *
+     * @param uncommittedBytes the writes and output of the task's incomplete checkpoints
+     * @param fetchedBytes the values that the task's unfinished records hold
      * @throws OverloadException if the budget is exhausted, and the flow's unfinished records could far exceed it
      */
-    void handleLargeValue(Invocation invocation, InputFlow flow, long valueBytes, long taskBytes) {
-        long workerBytes = setChargedBytes(taskBytes);
+    void handleLargeValue(Invocation invocation, long valueBytes, long uncommittedBytes, long fetchedBytes) {
+        InputFlow flow = flows.getFlow(invocation.getFlowIndex());
+        // Values that are no longer held only delay the checkpoint, which does not justify a second rollback.
+        long readBytes = marks.hasLimit(getFlowId(invocation))
+                ? fetchedBytes
+                : Math.max(fetchedBytes, flow.getBurstFetchedBytes());
+        long workerBytes = setChargedBytes(uncommittedBytes + readBytes);
         long recordLimit = Math.max(1, 2 * budget.getTaskBytes() / valueBytes);
+        marks.observeExpensiveRecord(getFlowId(invocation), recordLimit / 2);
         if (workerBytes > budget.getMaxBytes() / MARKING_DIVISOR
                 && flow.getUnfinishedCount() > Math.max(2, recordLimit)) {
             addMark(invocation, recordLimit);
             if (workerBytes > budget.getMaxBytes() && flow.hasBurst() && !isReplayed(invocation)) {
+                addLimit(invocation, recordLimit);
                 throw new OverloadException(
                         "A burst of records that read or write %d bytes each exceeds the worker's %d bytes for incomplete checkpoints"
                                 .formatted(valueBytes, budget.getMaxBytes()));
@@ -59,10 +106,14 @@ final class OverloadDetector {
         }
     }
 
-    /** {@code firstRecords} are the next of a key whose queue needs {@code drainNanos}. */
-    void handleOverloadedKey(List<Invocation> firstRecords, long drainNanos) {
-        if (firstRecords.stream().noneMatch(this::isReplayed)) {
-            firstRecords.forEach(record -> addMark(record, SLOW_KEY_RECORD_LIMIT));
+    /** {@code firstRecords} are the next of a key whose {@code queueLength} records and timers need {@code drainNanos}. */
+    void handleOverloadedKey(List<Invocation> firstRecords, int queueLength, long drainNanos) {
+        if (firstRecords.stream().noneMatch(record -> isReplayed(record) || marks.hasLimit(getFlowId(record)))) {
+            long recordLimit = Math.max(SLOW_KEY_RECORD_LIMIT, queueLength * SLOW_KEY_DRAIN_NANOS / drainNanos);
+            for (Invocation record : firstRecords) {
+                addMark(record, recordLimit);
+                addLimit(record, recordLimit);
+            }
             throw new OverloadException(
                     "The queued records of one key of operator '%s' would delay checkpoints by %d ms"
                             .formatted(
@@ -70,8 +121,17 @@ final class OverloadDetector {
         }
     }
 
+    void recordBarrier(long epoch) {
+        long[] finishedCounts = new long[flows.getFlowCount()];
+        Arrays.setAll(finishedCounts, flowIndex -> flows.getFlow(flowIndex).getFinishedCount());
+        finishedCountsByEpoch.put(epoch, finishedCounts);
+    }
+
     void completeCheckpoint(long epoch, long uncommittedBytes) {
         marks.completeCheckpoint(epoch);
+        while (finishedCountsByEpoch.size() > 1 && finishedCountsByEpoch.firstKey() < epoch) {
+            finishedCountsByEpoch.pollFirstEntry();
+        }
         if (uncommittedBytes < chargedBytes) {
             setChargedBytes(uncommittedBytes);
         }
@@ -79,6 +139,14 @@ final class OverloadDetector {
 
     void close() {
         setChargedBytes(0);
+    }
+
+    private static int[] findLocalTasks(TaskContext context) {
+        return context.assignment().workers().stream()
+                .map(ControlMessage.AssignedWorker::tasks)
+                .filter(tasks -> Arrays.stream(tasks).anyMatch(task -> task == context.taskIndex()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static long findStartOffset(TaskContext context, int encodedPartition) {
@@ -93,11 +161,31 @@ final class OverloadDetector {
     }
 
     private void addMark(Invocation invocation, long recordLimit) {
-        marks.addMark(invocation.getFlowIndex(), invocation.getPartition(), invocation.getOffset(), recordLimit);
+        if (invocation.getPartition() >= 0) {
+            marks.addMark(
+                    invocation.getFlowIndex(),
+                    invocation.getPartition(),
+                    invocation.getOffset(),
+                    invocation.getKeyGroup(),
+                    recordLimit);
+        }
+    }
+
+    /** A timer and its output have no offset. Their position is the number of records that the rollback repeats. */
+    private void addLimit(Invocation invocation, long recordLimit) {
+        int flowIndex = invocation.getFlowIndex();
+        long uncommittedCount = flows.getFlow(flowIndex).getFinishedCount()
+                - finishedCountsByEpoch.firstEntry().getValue()[flowIndex];
+        long replayCount = invocation.getPartition() < 0 ? Math.min(MAX_REPLAY_COUNT, uncommittedCount + 1) : 0;
+        marks.addLimit(getFlowId(invocation), recordLimit, taskIndex, replayCount);
+    }
+
+    private ReplayMarks.FlowId getFlowId(Invocation invocation) {
+        return flowIds[invocation.getFlowIndex()];
     }
 
     private boolean isReplayed(Invocation invocation) {
-        return marks.isReplayed(invocation.getPartition(), invocation.getOffset());
+        return marks.isReplayed(getFlowId(invocation), invocation.getPartition(), invocation.getOffset());
     }
 
     /** Returns the bytes of the whole worker. */

@@ -104,9 +104,19 @@ public final class Task implements TaskInput, ExchangeReceiver {
     @Override
     public void grantOutputCredit(int flowIndex, long byteCount) {
         parts.polling.grantCredit(flowIndex, byteCount);
-        if (parts.polling.mayHaveRecords()) {
+        if (parts.chainedOutput != null) {
+            parts.chainedOutput.grantCredit(byteCount);
+        }
+        if (parts.polling.mayHaveRecords() || parts.timerAdmission.hasRefusedTimer()) {
             scheduleRound();
         }
+    }
+
+    /** Returns the input of this fragment of a chained job whose output would use {@code outputCreditBytes}. */
+    public long computeInputCredit(long outputCreditBytes) {
+        return parts.chainedOutput == null
+                ? outputCreditBytes
+                : parts.chainedOutput.computeInputCredit(outputCreditBytes);
     }
 
     @Override
@@ -187,6 +197,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     private void applyBarrier(long epoch) {
         parts.epochs.closeEpoch(epoch);
+        parts.overloads.recordBarrier(epoch);
         // Timers come in rare bursts, which have a deadline. So their limit does not shrink while it is unused.
         for (int flowIndex = 0; flowIndex < parts.flows.getSourceFlowCount(); flowIndex++) {
             parts.flows.getFlow(flowIndex).getController().finishEpoch(parts.isChained);

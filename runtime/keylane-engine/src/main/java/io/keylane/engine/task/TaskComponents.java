@@ -10,11 +10,11 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.ChainedOutput;
 import io.keylane.engine.flow.DrainBudget;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.InputFlows;
-import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyMonitor;
@@ -41,6 +41,7 @@ import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and connects the components of one task. They belong to the task's loop. */
 final class TaskComponents {
@@ -68,7 +69,9 @@ final class TaskComponents {
     final KeyMonitor keyMonitor;
     final DrainBudget drainBudget;
     final InputFlows flows;
-    final ReplayMarks replayMarks;
+
+    /** Null unless the task is a keyed fragment before the last one. */
+    final @Nullable ChainedOutput chainedOutput;
 
     final OverloadDetector overloads;
     final TaskBudgets budgets;
@@ -154,8 +157,10 @@ final class TaskComponents {
                         workerCount,
                         loop.getNanos()));
 
-        replayMarks = environment.replayMarks();
-        overloads = new OverloadDetector(context);
+        chainedOutput = isChained && !isSourceFragment && !isLastFragment
+                ? new ChainedOutput(limits.outputCreditBytes())
+                : null;
+        overloads = new OverloadDetector(context, flows);
         keyMonitor = new KeyMonitor(
                 loop::getNanos, limits.drainTimeNanos(), flows.getFlowCount(), overloads::handleOverloadedKey);
         executor = new KeyedExecutor(
@@ -167,7 +172,7 @@ final class TaskComponents {
                 outboxTarget,
                 keyMonitor,
                 flows,
-                new ExecutorListener(onProgress));
+                new ExecutorListener(fragment, onProgress));
         if (!limits.isPrefetchEnabled()) {
             executor.disablePrefetch();
         }
@@ -197,10 +202,12 @@ final class TaskComponents {
                 sources::computeLag,
                 flows::isNearLimit);
         timerAdmission = new TimerAdmission(
+                loop,
                 executor,
                 timerDispatcher::dispatchTimer,
                 new TimerQuota(loop, limits.timersPerSecond(), timerLoad, onProgress),
-                () -> budgets.canAdmitNewWork(flows.getTimerFlow()));
+                this::hasBudgetForTimer,
+                onProgress);
         processingTimers = new ProcessingTimers(
                 loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, onProgress);
 
@@ -210,8 +217,17 @@ final class TaskComponents {
                 new Pipeline(graph, assignment.catalog(), fragment, sources, router, outboxTarget, watermarks, counter);
     }
 
+    private boolean hasBudgetForTimer() {
+        InputFlow flow = flows.getTimerFlow();
+        return budgets.canAdmitNewWork(flow)
+                && (chainedOutput == null || chainedOutput.hasCreditForTimer(flow.getUnfinishedCount()));
+    }
+
     private void acknowledgeEpoch(Epoch epoch, long expiryWatermark, List<Segment> segments, byte[] outbox) {
         drainBudget.recordDrain(loop.getNanos());
+        if (chainedOutput != null) {
+            chainedOutput.sendEpoch(epoch.getNumber());
+        }
         TimerCursor cursor = epoch.getEndCursor();
         var summary = new EpochSummary(
                 watermarks.describeWatermarks(operators, cursor, isLastFragment),
@@ -229,9 +245,12 @@ final class TaskComponents {
     }
 
     private final class ExecutorListener implements KeyedExecutor.Listener {
+        private final @Nullable Fragment fragment;
         private final Runnable onProgress;
+        private long countedRoutedBytes;
 
-        ExecutorListener(Runnable onProgress) {
+        ExecutorListener(@Nullable Fragment fragment, Runnable onProgress) {
+            this.fragment = fragment;
             this.onProgress = onProgress;
         }
 
@@ -242,17 +261,31 @@ final class TaskComponents {
 
         @Override
         public void handleLargeValue(Invocation invocation, long valueBytes, long fetchedBytes) {
-            InputFlow flow = flows.getFlow(invocation.getFlowIndex());
-            overloads.handleLargeValue(
-                    invocation,
-                    flow,
-                    valueBytes,
-                    epochs.getIncompleteBytes() + Math.max(fetchedBytes, flow.getBurstFetchedBytes()));
+            overloads.handleLargeValue(invocation, valueBytes, epochs.getIncompleteBytes(), fetchedBytes);
         }
 
         @Override
-        public void handleStartedRecord(int partition, long offset) {
-            replayMarks.observeRecord(partition, offset);
+        public void handleStartedRecord(Invocation invocation) {
+            overloads.observeRecord(invocation);
+        }
+
+        @Override
+        public void handleSlowRecord(Invocation invocation) {
+            overloads.observeSlowRecord(invocation);
+        }
+
+        @Override
+        public void handleCallbackEnd(Invocation invocation) {
+            if (chainedOutput == null || fragment == null || fragment.getRoutedBytes() == countedRoutedBytes) {
+                return;
+            }
+            long byteCount = fragment.getRoutedBytes() - countedRoutedBytes;
+            countedRoutedBytes += byteCount;
+            if (invocation.getFlowIndex() == flows.getTimerFlow().getIndex()) {
+                chainedOutput.addTimerOutput(invocation.getEpoch().getNumber(), byteCount);
+            } else {
+                chainedOutput.addRecordOutput(byteCount);
+            }
         }
     }
 }

@@ -9,6 +9,9 @@ package io.keylane.engine.task;
 final class TaskRounds {
     private static final int MAX_ADMISSIONS_PER_ROUND = 1024;
 
+    /** The task's own partitions keep this share of a round while input from other tasks waits. */
+    private static final int MIN_POLLS_PER_ROUND = 256;
+
     private static final int MAX_RELEASES_PER_ROUND = 2048;
 
     /** More than the releases, so that the queue of a hot key shrinks. */
@@ -19,6 +22,7 @@ final class TaskRounds {
 
     private boolean isWaitingForReads;
     private boolean isWaitingForBudget;
+    private boolean startsWithProcessingTimers;
 
     TaskRounds(TaskComponents parts) {
         this.parts = parts;
@@ -37,13 +41,11 @@ final class TaskRounds {
 
         parts.budgets.evictEntries();
 
-        parts.timerAdmission.beginRound();
-        parts.timers.advanceCursor(parts.timerAdmission);
-        parts.processingTimers.admitDueTimers();
+        admitTimers();
         int admissionCount = parts.inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
         long pollStartNanos = parts.loop.getNanos();
-        admissionCount += parts.polling.pollRecords(
-                parts.inputs.isEmpty() && !parts.timerAdmission.shouldPauseSources() ? MAX_ADMISSIONS_PER_ROUND : 0);
+        int maxPollCount = parts.inputs.isEmpty() ? MAX_ADMISSIONS_PER_ROUND : MIN_POLLS_PER_ROUND;
+        admissionCount += parts.polling.pollRecords(parts.timerAdmission.shouldPauseSources() ? 0 : maxPollCount);
         // A barrier does not wait for the reading of sources, whose records may also finish on other tasks.
         long pollNanos = parts.loop.getNanos() - pollStartNanos;
         parts.idlePartitions.setBackpressured(parts.polling.isBackpressured());
@@ -82,5 +84,24 @@ final class TaskRounds {
                 || hasTimerWork
                 || releasedCount >= MAX_RELEASES_PER_ROUND
                 || (hasProgress && hasWaitingWork);
+    }
+
+    /** Both time domains share one budget. The one that has used it first is second in the next round. */
+    private void admitTimers() {
+        parts.timerAdmission.beginRound();
+        boolean isProcessingTimeFirst = startsWithProcessingTimers;
+        admitTimers(isProcessingTimeFirst);
+        if (parts.timerAdmission.getRoundCount() > 0) {
+            startsWithProcessingTimers = !isProcessingTimeFirst;
+        }
+        admitTimers(!isProcessingTimeFirst);
+    }
+
+    private void admitTimers(boolean isProcessingTime) {
+        if (isProcessingTime) {
+            parts.processingTimers.admitDueTimers();
+        } else {
+            parts.timers.advanceCursor(parts.timerAdmission);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.keylane.engine.timer;
 
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.collection.StoredQueue;
@@ -140,7 +141,7 @@ public final class ProcessingTimers {
                 key = queue.timers().peekKey()) {
             byte[] timerKey = StorageKeys.concatenate(StorageKeys.getProcessingTimerPrefix(), key);
             long timeMillis = StorageKeys.decodeKey(timerKey).timeMillis();
-            if (timeMillis > nowMillis || !admission.canAcceptTimer()) {
+            if (timeMillis > nowMillis || !admission.canAcceptTimer(TimeDomain.PROCESSING_TIME)) {
                 return timeMillis;
             }
             queue.timers().takeKey(key);

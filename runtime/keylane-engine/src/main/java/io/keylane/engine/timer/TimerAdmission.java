@@ -1,5 +1,7 @@
 package io.keylane.engine.timer;
 
+import io.keylane.api.function.TimeDomain;
+import io.keylane.protocol.runtime.EventLoop;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -22,13 +24,22 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
     private final TimerQuota quota;
     private final BooleanSupplier hasBudget;
     private final TimerLookahead lookahead;
+    private final SourcePause sourcePause;
     private long chargedDueTimerCount;
     private boolean wasHeldInEpoch;
     private int roundCount;
     private boolean hasRefusedTimer;
     private boolean isWaitingForCapacity;
 
-    public TimerAdmission(TimerExecutor executor, Dispatcher dispatcher, TimerQuota quota, BooleanSupplier hasBudget) {
+    /** {@code onProgress} runs when paused sources may be read again. */
+    public TimerAdmission(
+            EventLoop loop,
+            TimerExecutor executor,
+            Dispatcher dispatcher,
+            TimerQuota quota,
+            BooleanSupplier hasBudget,
+            Runnable onProgress) {
+        sourcePause = new SourcePause(loop, onProgress);
         this.executor = executor;
         this.dispatcher = dispatcher;
         this.quota = quota;
@@ -59,9 +70,12 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
         return roundCount;
     }
 
-    /** Returns whether due timers need the capacity of sources that have a backlog, and so no latency to lose. */
+    /**
+     * Returns whether due event-time timers need the capacity of sources that have a backlog, and so no latency to lose.
+     * Processing-time timers never pause the sources: they keep becoming due without input.
+     */
     public boolean shouldPauseSources() {
-        return isWaitingForCapacity && quota.hasBacklog();
+        return sourcePause.updatePause(isWaitingForCapacity && quota.hasBacklog());
     }
 
     public boolean hasRefusedTimer() {
@@ -82,11 +96,16 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
 
     @Override
     public boolean canAcceptTimer() {
+        return canAcceptTimer(TimeDomain.EVENT_TIME);
+    }
+
+    boolean canAcceptTimer(TimeDomain domain) {
         quota.consumeTokens(executor.getDueTimersSet() - chargedDueTimerCount);
         chargedDueTimerCount = executor.getDueTimersSet();
         boolean hasToken = quota.requestToken();
-        boolean hasCapacity = roundCount < MAX_TIMERS_PER_ROUND && hasBudget.getAsBoolean();
-        isWaitingForCapacity |= hasToken && !hasCapacity;
+        boolean hasCapacity =
+                roundCount < MAX_TIMERS_PER_ROUND && hasBudget.getAsBoolean() && executor.canQueueTimer(domain);
+        isWaitingForCapacity |= domain == TimeDomain.EVENT_TIME && hasToken && !hasCapacity;
         hasRefusedTimer |= !hasToken || !hasCapacity;
         return hasToken && hasCapacity;
     }

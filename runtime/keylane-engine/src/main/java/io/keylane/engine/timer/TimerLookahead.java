@@ -19,6 +19,7 @@ final class TimerLookahead {
     private long heldMillis = NOT_HELD;
 
     private long dueTimerCountAtStepStart;
+    private long slowChainCountAtStepStart;
 
     TimerLookahead(TimerExecutor executor) {
         this.executor = executor;
@@ -41,7 +42,8 @@ final class TimerLookahead {
 
     void adaptLookahead() {
         if (heldMillis != NOT_HELD && executor.findOldestWatermark() >= heldMillis) {
-            boolean hasLongChains = executor.getDueTimersSet() - dueTimerCountAtStepStart > MAX_DUE_TIMERS_PER_STEP;
+            boolean hasLongChains = executor.getDueTimersSet() - dueTimerCountAtStepStart > MAX_DUE_TIMERS_PER_STEP
+                    || executor.getSlowChainTimerCount() > slowChainCountAtStepStart;
             startStep(hasLongChains ? lookaheadMillis / 2 : Math.min(lookaheadMillis, Long.MAX_VALUE / 2) * 2);
         }
     }
@@ -55,5 +57,6 @@ final class TimerLookahead {
         lookaheadMillis = Math.max(MIN_LOOKAHEAD_MILLIS, newLookaheadMillis);
         heldMillis = NOT_HELD;
         dueTimerCountAtStepStart = executor.getDueTimersSet();
+        slowChainCountAtStepStart = executor.getSlowChainTimerCount();
     }
 }

@@ -1,0 +1,80 @@
+package io.keylane.engine.flow;
+
+import java.util.TreeMap;
+
+/**
+ * What one keyed fragment of a chained job emits for later fragments, and its credit for that. Whatever the fragment has run
+ * is sent, so its timers wait for credit before they start. Its records have waited at their source.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+public final class ChainedOutput {
+    /** The means cover about this many invocations. */
+    private static final double MEAN_INVOCATION_COUNT = 64;
+
+    /** Bounds the unfinished timers after a series without output, because the next ones may have some. */
+    private static final double MIN_BYTES_PER_TIMER = PendingBytes.TYPICAL_RECORD_BYTES / 16.0;
+
+    private final TreeMap<Long, Long> unsentTimerBytesByEpoch = new TreeMap<>();
+    private long unsentTimerBytes;
+    private long creditBytes;
+    private double bytesPerTimer = PendingBytes.TYPICAL_RECORD_BYTES;
+    private double bytesPerRecordByte = 1;
+    private long roundTimerBytes;
+    private long roundRecordBytes;
+
+    public ChainedOutput(long creditBytes) {
+        this.creditBytes = creditBytes;
+    }
+
+    /** {@code byteCount} is negative if credit is used or withdrawn. */
+    public void grantCredit(long byteCount) {
+        creditBytes += byteCount;
+    }
+
+    public void addRecordOutput(long byteCount) {
+        roundRecordBytes += byteCount;
+    }
+
+    public void addTimerOutput(long epoch, long byteCount) {
+        roundTimerBytes += byteCount;
+        unsentTimerBytes += byteCount;
+        unsentTimerBytesByEpoch.merge(epoch, byteCount, Long::sum);
+    }
+
+    /** The output of a drained epoch is sent, and then charged to the credit. */
+    public void sendEpoch(long epoch) {
+        Long byteCount = unsentTimerBytesByEpoch.remove(epoch);
+        unsentTimerBytes -= byteCount == null ? 0 : byteCount;
+    }
+
+    /** Must precede {@link InputFlow#finishRound} of both flows. */
+    public void finishRound(InputFlow recordFlow, InputFlow timerFlow) {
+        long timerCount = timerFlow.getRoundFinishedCount();
+        if (timerCount > 0) {
+            bytesPerTimer = updateMean(bytesPerTimer, (double) roundTimerBytes / timerCount, timerCount);
+            roundTimerBytes = 0;
+        }
+        if (recordFlow.getRoundFinishedCount() > 0) {
+            bytesPerRecordByte = updateMean(
+                    bytesPerRecordByte,
+                    (double) roundRecordBytes / recordFlow.getRoundFinishedBytes(),
+                    recordFlow.getRoundFinishedCount());
+            roundRecordBytes = 0;
+        }
+    }
+
+    /** The output of records does not count, so that records and timers both advance whenever there is credit. */
+    public boolean hasCreditForTimer(long unfinishedTimerCount) {
+        return unsentTimerBytes + unfinishedTimerCount * Math.max(MIN_BYTES_PER_TIMER, bytesPerTimer) < creditBytes;
+    }
+
+    /** Returns the input whose output would use {@code outputCreditBytes}. The result has the same sign. */
+    public long computeInputCredit(long outputCreditBytes) {
+        return outputCreditBytes <= 0 ? outputCreditBytes : (long) Math.max(1, outputCreditBytes / bytesPerRecordByte);
+    }
+
+    private static double updateMean(double mean, double sample, long sampleCount) {
+        return mean + (sample - mean) * sampleCount / (sampleCount + MEAN_INVOCATION_COUNT);
+    }
+}

@@ -1,0 +1,65 @@
+package io.keylane.engine.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ReplayMarksTest {
+    private static final ReplayMarks.FlowId FLOW = new ReplayMarks.FlowId(0, 0);
+    private static final int[] LOCAL_TASKS = {0};
+    private static final int[] KEY_GROUP_OWNERS = {0, 1};
+    private static final int RECORD_LIMIT = 8;
+
+    private final ReplayMarks marks = new ReplayMarks();
+
+    @Test
+    void keepsMarkWhileOtherPartitionsAreRead() {
+        marks.addMark(0, 0, 100, 0, RECORD_LIMIT);
+        startAttempt();
+
+        for (int epoch = 1; epoch <= 1000; epoch++) {
+            marks.observeRecord(FLOW, 0, 1, epoch);
+            marks.completeCheckpoint(epoch);
+        }
+
+        assertThat(marks.isReplayed(FLOW, 0, 100)).isTrue();
+        assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(RECORD_LIMIT);
+        marks.observeRecord(FLOW, 0, 0, 100);
+        assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void removesMarkOfKeyGroupThatAnotherWorkerOwns() {
+        marks.addMark(0, 0, 100, 1, RECORD_LIMIT);
+        startAttempt();
+
+        assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void raisesLimitOnlyAfterReplayedTimersAndRemovesItAfterBurst() {
+        marks.addLimit(FLOW, RECORD_LIMIT, 0, 1000);
+        startAttempt();
+
+        observeTimers(999);
+        assertThat(marks.isReplayed(FLOW, -1, -1)).isTrue();
+        assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(RECORD_LIMIT);
+        observeTimers(1 + 320);
+        assertThat(marks.isReplayed(FLOW, -1, -1)).isFalse();
+        assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(RECORD_LIMIT + 10);
+        marks.observeExpensiveRecord(FLOW, RECORD_LIMIT);
+        assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(RECORD_LIMIT + 9);
+        marks.completeCheckpoint(1000);
+        assertThat(marks.hasLimit(FLOW)).isFalse();
+    }
+
+    private void startAttempt() {
+        marks.startAttempt(2, 0, 2, LOCAL_TASKS, KEY_GROUP_OWNERS, partition -> 100);
+    }
+
+    private void observeTimers(int timerCount) {
+        for (int index = 0; index < timerCount; index++) {
+            marks.observeRecord(FLOW, 0, -1, -1);
+        }
+    }
+}

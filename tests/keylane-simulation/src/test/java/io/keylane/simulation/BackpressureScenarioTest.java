@@ -1,0 +1,298 @@
+package io.keylane.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.keylane.api.function.AsyncCall;
+import io.keylane.api.function.CallFuture;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
+import io.keylane.api.state.State;
+import io.keylane.engine.task.TaskLimits;
+import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.simulation.CustomJobCluster.Event;
+import io.keylane.storage.runtime.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sources, both kinds of timers and chained operators wait for their consumers, and do not starve each other. */
+class BackpressureScenarioTest {
+    private static final int PARTITION_COUNT = 4;
+    private static final long TIMER_MILLIS = 1000;
+
+    private final CustomJobCluster cluster =
+            new CustomJobCluster(new ScriptedFunction(), PARTITION_COUNT, StorageSettings.DEFAULT);
+    private Duration callTime = Duration.ofMillis(100);
+    private int callCount;
+
+    @Test
+    void readsBacklogWhileProcessingTimersStayOverdue() {
+        appendRecords(1000, "polled-", "poll");
+        startWorkers(1);
+        cluster.commitInput();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertReadsDespiteLag();
+    }
+
+    @Test
+    void readsBacklogWhileEventTimersStayOverdue() {
+        appendRecords(2000, "key-", "timer:call");
+        startWorkers(1);
+        cluster.commitInput();
+        advanceWatermark(TIMER_MILLIS);
+        cluster.runUntil(() -> callCount > 200);
+
+        assertReadsDespiteLag();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timer:call", "processing-timer:call"})
+    void completesCheckpointsDuringTimersOfSlowKey(String command) {
+        appendRecords(5000, "key-", "timer:");
+        startWorkers(1);
+        advanceWatermark(TIMER_MILLIS);
+        cluster.commitInput();
+
+        IntStream.range(0, 200).forEach(index -> cluster.input.appendRecord(0, new Event("slow", 2000, command)));
+        advanceWatermark(2000 + TIMER_MILLIS);
+
+        assertThat(measureLongestCheckpointGap(() -> callCount >= 200)).isLessThan(Duration.ofSeconds(3));
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @Test
+    void runsSlowKeysSideBySideIfEachHasManyTimersOfOneTime() {
+        callTime = Duration.ofMillis(10);
+        IntStream.range(0, 4000)
+                .forEach(index -> cluster.input.appendRecord(0, new Event("key-" + index % 80, 0, "timer:call")));
+        startWorkers(1);
+        cluster.commitInput();
+
+        advanceWatermark(TIMER_MILLIS);
+
+        // One key after another would take 20 s on each of the two tasks.
+        cluster.simulation.runUntil(() -> callCount >= 4000, Duration.ofSeconds(7));
+    }
+
+    @Test
+    void completesCheckpointsDuringChainOfSlowTimers() {
+        cluster.input.appendRecord(0, new Event("slow", 0, "timer:repeat"));
+        startWorkers(1);
+        cluster.commitInput();
+
+        advanceWatermark(400 * TIMER_MILLIS);
+
+        assertThat(measureLongestCheckpointGap(() -> callCount >= 400)).isLessThan(Duration.ofSeconds(3));
+    }
+
+    /** Expected to fail: timers that are set below the watermark precede the key's next record, and so the barrier. */
+    @Test
+    void failsToCompleteCheckpointsDuringChainOfLateTimers() {
+        startWorkers(1);
+        advanceWatermark(100 * TIMER_MILLIS);
+        cluster.commitInput();
+
+        cluster.input.appendRecord(0, new Event("slow", 0, "timer:repeat"));
+        Duration gap = measureLongestCheckpointGap(() -> callCount >= 100);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(gap).isLessThan(Duration.ofSeconds(3)));
+    }
+
+    /** Expected to fail: the cost of a record is unknown until it runs, so only a rollback removes an admitted burst. */
+    @Test
+    void failsToAvoidRollbackIfSlowKeyFollowsCheapRecords() {
+        appendRecords(5000, "key-", "");
+        startWorkers(1);
+        cluster.commitInput();
+
+        IntStream.range(0, 200).forEach(index -> cluster.input.appendRecord(0, new Event("slow", 0, "call")));
+        cluster.commitInput();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(getAttempt()).isEqualTo(1));
+    }
+
+    @ParameterizedTest(name = "workerCount={0}")
+    @ValueSource(ints = {1, 2})
+    void admitsEachBurstOfTimersAtRateOfChainedOperator(int workerCount) {
+        cluster.chainedFunction = new ScriptedFunction();
+        startWorkers(workerCount);
+        for (int window = 1; window <= 2; window++) {
+            long startMillis = window * 10L * TIMER_MILLIS;
+            int expectedCallCount = window * 300;
+            IntStream.range(0, 300)
+                    .forEach(index ->
+                            cluster.input.appendRecord(0, new Event("key-" + index, startMillis, "timer:emit:call")));
+            cluster.commitInput();
+
+            advanceWatermark(startMillis + TIMER_MILLIS);
+
+            assertThat(measureLongestCheckpointGap(() -> callCount >= expectedCallCount))
+                    .isLessThan(Duration.ofSeconds(4));
+        }
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @Test
+    void rollsBackOnceIfSlowOutputOfTimersFollowsCheapRecords() {
+        cluster.chainedFunction = new ScriptedFunction();
+        appendRecords(400, "window-", "timer:emit:call");
+        appendRecords(5000, "key-", "emit:");
+        startWorkers(1);
+        cluster.commitInput();
+
+        advanceWatermark(TIMER_MILLIS);
+
+        assertThat(measureLongestCheckpointGap(() -> cluster.getOutputs().size() == 400))
+                .isLessThan(Duration.ofSeconds(4));
+        assertThat(getAttempt()).isEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "workerCount={0}")
+    @ValueSource(ints = {1, 2})
+    void declinesNoCheckpointBehindSlowChainedOperator(int workerCount) {
+        cluster.chainedFunction = new ScriptedFunction();
+        appendRecords(5000, "key-", "emit:call");
+        startWorkers(workerCount);
+        cluster.runUntil(() -> callCount > 0);
+
+        assertThat(measureLongestCheckpointGap(() -> callCount >= 400)).isLessThan(Duration.ofSeconds(4));
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @Test
+    void rollsBackOnceForBurstThatCheapRecordsInterrupt() {
+        cluster.chainedFunction = new ScriptedFunction();
+        appendRecords(5000, "key-", "emit:");
+        startWorkers(1);
+        cluster.commitInput();
+
+        for (int part = 0; part < 3; part++) {
+            appendRecords(200, "key-", "emit:call");
+            appendRecords(3000, "key-", "emit:");
+        }
+        cluster.runUntil(() -> cluster.getOutputs().size() == 600);
+
+        assertThat(getAttempt()).isEqualTo(2);
+    }
+
+    /** Creates a lag at which due timers take precedence, and expects that all other partitions are still read. */
+    private void assertReadsDespiteLag() {
+        int lag = 30_000;
+        cluster.input.withholdPartition(0);
+        IntStream.range(0, lag).forEach(index -> cluster.input.appendRecord(0, new Event("withheld", 0, "")));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        IntStream.range(0, 3000)
+                .forEach(index -> cluster.input.appendRecord(1 + index % 3, new Event("key-" + index, 0, "")));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.input.countUnreadOffsets()).isEqualTo(lag);
+    }
+
+    private void appendRecords(int count, String keyPrefix, String command) {
+        for (int index = 0; index < count; index++) {
+            cluster.input.appendRecord(index % PARTITION_COUNT, new Event(keyPrefix + index % 2000, 0, command));
+        }
+    }
+
+    private void advanceWatermark(long timeMillis) {
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            cluster.input.appendRecord(partition, new Event("clock", timeMillis + 1, ""));
+        }
+    }
+
+    private void startWorkers(int workerCount) {
+        for (int index = 0; index < workerCount; index++) {
+            cluster.startWorker("worker-" + index, WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24)));
+        }
+    }
+
+    private int getAttempt() {
+        return cluster.getJobRecord().attempt().number();
+    }
+
+    /** Runs until {@code condition} holds and a further checkpoint has completed. */
+    private Duration measureLongestCheckpointGap(BooleanSupplier condition) {
+        long startNanos = cluster.simulation.getNanos();
+        long maxGapNanos = 0;
+        for (boolean isLastGap = false; !isLastGap; ) {
+            isLastGap = condition.getAsBoolean();
+            long gapStartNanos = cluster.simulation.getNanos();
+            assertThat(Duration.ofNanos(gapStartNanos - startNanos)).isLessThan(Duration.ofMinutes(2));
+            long oldEpoch = cluster.getJobRecord().getCompleted().epoch();
+            cluster.runUntil(() -> cluster.getJobRecord().getCompleted().epoch() > oldEpoch);
+            maxGapNanos = Math.max(maxGapNanos, cluster.simulation.getNanos() - gapStartNanos);
+        }
+        return Duration.ofNanos(maxGapNanos);
+    }
+
+    /** Runs the command in a record's text or a timer's tag. What follows a colon is the command of the timer or output. */
+    private final class ScriptedFunction implements KeyedFunction<String, Event, String> {
+        private final AsyncCall<String, String> call =
+                new AsyncCall<>("service", this::startCall, Duration.ofSeconds(1), 8);
+        private int timerCount;
+
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<String> processRecord(String key, Event event, StateReader reader) {
+            return runCommand(event.text(), event.timeMillis());
+        }
+
+        @Override
+        public Callback<String> processTimer(String key, Timer timer, StateReader reader) {
+            return runCommand(timer.tag().substring(timer.tag().indexOf(' ') + 1), timer.timeMillis());
+        }
+
+        private Callback<String> runCommand(String command, long timeMillis) {
+            String argument = command.substring(command.indexOf(':') + 1);
+            return context -> {
+                switch (command.split(":", 2)[0]) {
+                    case "emit" -> context.emit(argument);
+                    case "timer" -> context.setTimer(timeMillis + TIMER_MILLIS, createTag(argument));
+                    case "processing-timer" ->
+                        context.setProcessingTimer(context.getProcessingTime() + TIMER_MILLIS, createTag(argument));
+                    case "call" -> {
+                        CallFuture<String> response = context.callAsync(call, "");
+                        context.continueWith(next -> next.emit(response.get()));
+                    }
+                    case "repeat" -> {
+                        context.callAsync(call, "");
+                        context.continueWith(next -> next.setTimer(timeMillis + TIMER_MILLIS, createTag(command)));
+                    }
+                    case "poll" -> {
+                        context.callAsync(call, "");
+                        context.setProcessingTimer(context.getProcessingTime() + TIMER_MILLIS, createTag(command));
+                        context.continueWith(next -> {});
+                    }
+                    default -> {}
+                }
+            };
+        }
+
+        private String createTag(String command) {
+            return timerCount++ + " " + command;
+        }
+
+        private CompletableFuture<String> startCall(String request) {
+            callCount++;
+            CompletableFuture<String> response = new CompletableFuture<>();
+            cluster.simulation.schedule(callTime.toNanos(), () -> response.complete(request));
+            return response;
+        }
+    }
+}
