@@ -8,7 +8,9 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
 import io.keylane.protocol.testing.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +84,29 @@ final class MembershipTest {
                         "worker-1", cluster.log.getLeaderName(), workers.get(1).createRegistration());
         cluster.runForMillis(10_000);
         assertThat(cluster.getJob().attempt().number()).isEqualTo(2);
+    }
+
+    @Test
+    void refusesReplacedProcessThatKeepsRunning() {
+        ScriptedWorker successor = cluster.startWorker("worker-1");
+        cluster.runUntilState(JobState.RUNNING, 2);
+        List<Long> refusedIncarnations = new ArrayList<>();
+        cluster.simulation.getNetwork().addInterceptor((sender, receiver, message) -> {
+            if (message instanceof RegistrationRefusal refusal) {
+                refusedIncarnations.add(refusal.incarnation());
+            }
+            return message;
+        });
+
+        for (int round = 0; round < 5; round++) {
+            cluster.getLeader().handleDisconnect("worker-1");
+            cluster.getLeader().handleMessage("worker-1", workers.get(1).createRegistration());
+            cluster.runForMillis(200);
+        }
+
+        assertThat(refusedIncarnations).containsOnly(workers.get(1).incarnation);
+        assertThat(cluster.getJob().attempt().findWorker("worker-1", successor.incarnation))
+                .isNotNegative();
     }
 
     @Test

@@ -11,10 +11,8 @@ import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,8 +25,7 @@ final class WorkerRegistry {
     private final LeaderContext context;
     final WorkerTimeouts timeouts;
     private final Map<String, WorkerSession> sessions = new TreeMap<>();
-    /** Keeps a delayed registration of a replaced process from replacing its successor. */
-    private final Map<String, Long> replacedIncarnations = new HashMap<>();
+    private final ReplacedWorkers replacedWorkers;
 
     /** The stored state that all admitted processes can read. */
     private StateCatalog admissionCatalog = StateCatalog.EMPTY;
@@ -36,6 +33,7 @@ final class WorkerRegistry {
     WorkerRegistry(LeaderContext context) {
         this.context = context;
         this.timeouts = new WorkerTimeouts(context);
+        this.replacedWorkers = new ReplacedWorkers(context);
     }
 
     /** Gives the workers of an attempt that another leader has started a full timeout to report. */
@@ -56,11 +54,10 @@ final class WorkerRegistry {
         String name = registration.endpoint().name();
         WorkerSession session = sessions.get(name);
         if (session != null && session.incarnation != registration.incarnation()) {
-            if (session.detector.isAlive()
-                    && Objects.equals(replacedIncarnations.get(name), registration.incarnation())) {
+            if (replacedWorkers.rejectMessage(session, registration.incarnation())) {
                 return null;
             }
-            replacedIncarnations.put(name, session.incarnation);
+            replacedWorkers.recordReplacement(session, registration.incarnation());
             session = null;
         }
         if (session == null) {
@@ -78,6 +75,10 @@ final class WorkerRegistry {
     /** Returns the session of the reporting process, if it has one. Requests a missing registration. */
     @Nullable
     WorkerSession handleReport(String name, WorkerReport report) {
+        WorkerSession current = sessions.get(name);
+        if (current != null && replacedWorkers.rejectMessage(current, report.incarnation())) {
+            return null;
+        }
         WorkerSession session = findSession(name, report.incarnation());
         if (session == null || session.registration == null) {
             context.sendMessage(name, new RegistrationRequest());
