@@ -93,6 +93,11 @@ final class AdminRoutes {
             return awaitResult(callLeader(leader -> leader.stopJob(query.get("job"))), timeout);
         });
         context.addAdminRoute(
+                "POST",
+                "/imports/stop-job",
+                query -> awaitResult(callLeader(leader -> leader.stopJobForImport(query.get("job")))));
+        context.addAdminRoute("GET", "/output", query -> callLeader(leader -> leader.describeOutput(query.get("job"))));
+        context.addAdminRoute(
                 "POST", "/pins", query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(query.get("job")))));
         context.addAdminRoute(
                 "POST",

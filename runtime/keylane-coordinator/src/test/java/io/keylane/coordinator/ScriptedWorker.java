@@ -54,6 +54,7 @@ final class ScriptedWorker implements MessageHandler {
     boolean isAcknowledging = true;
     boolean isTakeoverComplete = true;
     boolean isPublishing = true;
+    boolean hasOutput = true;
     boolean acceptsPlacements = true;
     boolean needsCheckpoint;
     Failure failure;
@@ -72,6 +73,7 @@ final class ScriptedWorker implements MessageHandler {
     private final List<EpochAcknowledgment> acknowledgments = new ArrayList<>();
     private long acknowledgedEpoch;
     private long publishedEpoch;
+    private long lastOutputEpoch;
     private int placementVersion;
 
     ScriptedWorker(Environment environment, List<String> coordinatorNames) {
@@ -183,6 +185,9 @@ final class ScriptedWorker implements MessageHandler {
             acknowledgments.add(createAcknowledgment(++acknowledgedEpoch));
         }
         acknowledgments.removeIf(acknowledgment -> acknowledgment.epoch() <= completedEpoch);
+        if (hasOutput) {
+            lastOutputEpoch = acknowledgedEpoch;
+        }
         if (isPublishing) {
             publishedEpoch = completedEpoch;
         }
@@ -200,7 +205,7 @@ final class ScriptedWorker implements MessageHandler {
                 isAcknowledging ? "" : "storage is slow",
                 failure,
                 publishedEpoch,
-                new StreamPosition(publishedEpoch, acknowledgedEpoch),
+                new StreamPosition(Math.min(publishedEpoch, lastOutputEpoch), lastOutputEpoch),
                 "",
                 drainedEpoch < triggeredEpoch,
                 alignments);

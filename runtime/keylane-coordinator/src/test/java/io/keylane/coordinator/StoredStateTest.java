@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
@@ -90,11 +91,63 @@ final class StoredStateTest {
     }
 
     @Test
+    void resumesJobThatWasStoppedForImportWhenImportEnds() {
+        runImport(0, null, 500);
+        CompletableFuture<StopResponse> stop = cluster.getLeader().stopJobForImport(null);
+        runImport(0, null, 5000);
+        assertThat(stop).isCompleted();
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.STOPPED);
+
+        cluster.runUntilState(JobState.RUNNING, 2);
+    }
+
+    @Test
+    void replacesNoJobThatHasCompletedCheckpointSinceImportCheckedIt() {
+        CheckpointId checked = cluster.getJob().getCompleted();
+        runImport(0, null, 500);
+
+        runImport(1, checked, 500);
+
+        assertThat(cluster.getJob().jobId()).isEqualTo(1);
+    }
+
+    @Test
+    void remembersLastOutputAndCountsLaterEpochsAsPublishedWithoutWorkers() {
+        workers.forEach(worker -> worker.hasOutput = false);
+        cluster.runForMillis(1000);
+        long lastOutputEpoch = cluster.getLeader().describeOutput(null).lastOutputEpoch();
+        assertThat(lastOutputEpoch)
+                .isPositive()
+                .isLessThan(cluster.getJob().getCompleted().epoch());
+        cluster.startWorkers().forEach(worker -> worker.hasOutput = false);
+        cluster.runUntilState(JobState.RUNNING, 2);
+
+        ScriptedCluster.WORKER_NAMES.forEach(cluster::crashNode);
+        cluster.log.changeLeader();
+        cluster.runForMillis(1000);
+
+        assertThat(cluster.getLeader().describeOutput(null).lastOutputEpoch()).isEqualTo(lastOutputEpoch);
+        assertThat(cluster.getStatus().publishedEpoch())
+                .isEqualTo(cluster.getJob().getCompleted().epoch());
+    }
+
+    /** Sends the requests of an import that replaces the job. With {@code checked}, they ask for its last commit. */
+    private void runImport(int attempt, CheckpointId checked, long durationMillis) {
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of());
+        var request = new EditRequest(
+                "job", 1, plan, attempt == 0 ? 0 : 2, attempt, null, checked == null ? null : new long[4], checked);
+        for (long millis = 0; millis < durationMillis; millis += 100) {
+            cluster.getLeader().handleMessage("tool", request);
+            cluster.runForMillis(100);
+        }
+    }
+
+    @Test
     void startsNoJobOnEmptyStateWhileItsImportIsUnfinished() {
         Transport tool = cluster.simulation.startNode("tool").getTransport();
         tool.setHandler((senderName, message) -> {});
         var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of());
-        tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null));
+        tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null, null));
         cluster.runForMillis(100);
         ScriptedWorker worker = cluster.startWorker("worker-2");
         worker.jobName = "imported";
@@ -119,7 +172,7 @@ final class StoredStateTest {
         var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of());
 
         for (int requestCount = 0; requestCount < 30; requestCount++) {
-            tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null));
+            tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null, null));
             cluster.runForMillis(100);
         }
 

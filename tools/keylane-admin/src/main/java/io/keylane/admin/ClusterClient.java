@@ -2,6 +2,7 @@ package io.keylane.admin;
 
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
@@ -113,13 +114,26 @@ public final class ClusterClient {
 
     /** Returns when a last checkpoint is complete and published. After {@code timeout}, the leader cancels the stop. */
     public StopResponse stopJob(Duration timeout) {
+        return requestStop("/stop", timeout);
+    }
+
+    /** Like {@link #stopJob}, but the job resumes if the import that this process runs does not replace it. */
+    public void stopJobForImport(Duration timeout) {
+        requestStop("/imports/stop-job", timeout);
+    }
+
+    public OutputResponse describeOutput() {
+        return retryRequest(() -> findLeader("/output", OutputResponse.class).response());
+    }
+
+    private StopResponse requestStop(String path, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         return withRetryTimeout(timeout).callLeader(leader -> {
             Duration remaining = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
             Map<String, String> parameters = new HashMap<>(jobParameters);
             parameters.put("timeout_millis", Long.toString(remaining.toMillis()));
             return client.withTimeout(remaining.plus(PROBE_TIMEOUT))
-                    .postJson(leader.address(), "/stop", parameters, StopResponse.class);
+                    .postJson(leader.address(), path, parameters, StopResponse.class);
         });
     }
 

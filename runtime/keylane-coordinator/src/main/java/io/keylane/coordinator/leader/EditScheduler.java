@@ -86,6 +86,11 @@ final class EditScheduler {
                     request,
                     EditStatus.REFUSED,
                     Objects.requireNonNull(edited.lifecycle().failure()).message());
+        } else if (job != null && job.hasCompletedAfter(request.replacedCheckpoint())) {
+            return createDirective(
+                    request,
+                    EditStatus.FENCED,
+                    "job='%s' has completed a checkpoint since its output was checked".formatted(request.jobName()));
         } else if (edited != null && edited.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
             return createDirective(request, EditStatus.REFUSED, "The coordinators have lost committed log entries");
         }
@@ -205,7 +210,8 @@ final class EditScheduler {
                 watermarks,
                 plan.eventTime(),
                 plan.formerPartitionCounts(),
-                storage.recovery.findHighestAttempt(request.jobName()));
+                storage.recovery.findHighestAttempt(request.jobName()),
+                request.replacedCheckpoint());
     }
 
     private @Nullable Editor findEditor() {

@@ -123,6 +123,11 @@ final class JobController {
         update();
     }
 
+    void requestStopForImport(CompletableFuture<StopResponse> request) {
+        stopRequests.addImportRequest(request);
+        update();
+    }
+
     void handleRegistration(WorkerRegistration registration) {
         WorkerSession session = workers.handleRegistration(registration);
         update();
@@ -282,6 +287,7 @@ final class JobController {
                         () -> edits.hasEditor() ? null : skips.planSkip(job),
                         () -> edits.planEdit(job, checkpoints),
                         () -> edits.isHoldingAttempt(job)
+                                        || (job.lifecycle().isStoppedForImport() && isImportRequested.getAsBoolean())
                                 ? null
                                 : scheduler.planAttempt(job, checkpoints, isStopRequested()),
                         () -> placements.planPlacement(job),
@@ -310,7 +316,10 @@ final class JobController {
 
     private @Nullable Change planCheckpoint(JobRecord job, CheckpointTracker checkpoints) {
         if (isStopRequested() && checkpoints.isStopPublished(job)) {
-            return scheduler.createHalt(job, checkpoints, Lifecycle.Phase.STOPPED, null);
+            HaltJob halt = scheduler.createHalt(job, checkpoints, Lifecycle.Phase.STOPPED, null);
+            return stopRequests.isOnlyForImport()
+                    ? new HaltJob(Lifecycle.STOPPED_FOR_IMPORT, halt.declined(), halt.streams())
+                    : halt;
         }
         CompleteCheckpoint completion = checkpoints.findCompletion(job, pins.hasRequest());
         if (completion != null) {

@@ -6,6 +6,7 @@ import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.admin.DashboardResponse;
 import io.keylane.coordinator.admin.ErasureScope;
+import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
@@ -222,6 +223,21 @@ public final class Leader implements MessageHandler {
         CompletableFuture<StopResponse> request = new CompletableFuture<>();
         controllers.requireController(jobName).requestStop(request);
         return request;
+    }
+
+    /** Like {@link #stopJob}, but the job's workers resume it when no import of it runs any more. */
+    public CompletableFuture<StopResponse> stopJobForImport(@Nullable String jobName) {
+        CompletableFuture<StopResponse> request = new CompletableFuture<>();
+        controllers.requireController(jobName).requestStopForImport(request);
+        return request;
+    }
+
+    public OutputResponse describeOutput(@Nullable String jobName) {
+        JobController controller = controllers.findController(jobName);
+        JobRecord job = controller == null ? null : controller.findJob();
+        return controller == null || job == null
+                ? OutputResponse.NO_JOB
+                : StatusReporter.describeOutput(controller, job);
     }
 
     /** Makes the job skip one source record, and restarts it if it runs or has failed. */

@@ -3,12 +3,14 @@ package io.keylane.coordinator.leader;
 import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.StorageNodeStatus;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.coordinator.monitoring.ShardHealth;
 import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.Placement;
@@ -100,7 +102,7 @@ final class StatusReporter {
                 leader,
                 context.term,
                 context.state.getHistory(job.name()).findLastCompleted(),
-                controller.getTracker(job).getPublishedEpoch(job),
+                describeOutput(controller, job).publishedEpoch(),
                 job.placement().getShardCount(),
                 job.placement().version(),
                 shards.underReplicatedCount(),
@@ -119,6 +121,23 @@ final class StatusReporter {
                 null,
                 List.of(),
                 List.of());
+    }
+
+    /** Epochs without output count as published, also if no worker is left to report them. */
+    static OutputResponse describeOutput(JobController controller, JobRecord job) {
+        RecoveryPoint point = job.recoveryPoint();
+        long publishedEpoch = controller.getTracker(job).getPublishedEpoch(job);
+        List<Long> pendingEpochs = point.listPendingOutputEpochs(publishedEpoch);
+        return new OutputResponse(
+                job.instanceId(),
+                job.attempt().streamCount(),
+                point.checkpoint(),
+                point.positions(),
+                point.getLastOutputEpoch(),
+                pendingEpochs.isEmpty()
+                        ? Math.max(publishedEpoch, point.checkpoint().epoch())
+                        : publishedEpoch,
+                pendingEpochs);
     }
 
     private Condition findCondition(

@@ -131,6 +131,7 @@ public sealed interface Change {
      * Renames an import's job to its real name, in place of an existing job if {@code replacesJob}.
      *
      * @param highestReportedAttempt of the replaced job, on any node; it exceeds the log's if that has lost entries
+     * @param replacedCheckpoint the checkpoint of the replaced job against which the import has checked its output
      */
     record FinishImport(
             boolean replacesJob,
@@ -139,7 +140,8 @@ public sealed interface Change {
             long[] keyGroupWatermarks,
             @Nullable EventTimeState eventTime,
             Map<String, List<Integer>> formerPartitionCounts,
-            int highestReportedAttempt)
+            int highestReportedAttempt,
+            @Nullable CheckpointId replacedCheckpoint)
             implements Change {}
 
     /** Ends the attempt, so that none that has read the record completes a checkpoint. Later attempts skip it. */

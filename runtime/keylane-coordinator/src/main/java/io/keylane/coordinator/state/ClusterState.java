@@ -287,6 +287,10 @@ public final class ClusterState {
         if ((jobs.containsKey(jobName) || findLostJob(jobName) != null) && !finish.replacesJob()) {
             return false;
         }
+        JobRecord replaced = jobs.get(jobName);
+        if (replaced != null && replaced.hasCompletedAfter(finish.replacedCheckpoint())) {
+            return false;
+        }
         removeJob(imported.name());
         removeJob(jobName);
         jobIds.deletePredecessors(jobName, imported.jobId());

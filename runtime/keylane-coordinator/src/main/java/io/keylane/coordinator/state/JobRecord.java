@@ -18,6 +18,7 @@ import io.keylane.protocol.message.ControlMessage.Takeover;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one job. Immutable.
@@ -89,6 +90,10 @@ public record JobRecord(
     /** Returns the last completed checkpoint. */
     public CheckpointId getCompleted() {
         return recoveryPoint.checkpoint();
+    }
+
+    public boolean hasCompletedAfter(@Nullable CheckpointId checkpoint) {
+        return checkpoint != null && getCompleted().isAfter(checkpoint);
     }
 
     public boolean hasAttemptCompletedCheckpoint() {

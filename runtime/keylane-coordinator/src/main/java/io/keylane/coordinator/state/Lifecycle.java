@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record Lifecycle(Phase phase, @Nullable Failure failure, int failureCount, long[] knownIncarnations) {
     static final Lifecycle INITIAL = new Lifecycle(Phase.ACTIVE, null, 0, new long[0]);
 
+    /** Any worker resumes the job, once no import runs. */
+    public static final Lifecycle STOPPED_FOR_IMPORT = new Lifecycle(Phase.STOPPED, null, 0, new long[0]);
+
     /** The ordinals are stored. */
     public enum Phase {
         ACTIVE,
@@ -37,6 +40,10 @@ public record Lifecycle(Phase phase, @Nullable Failure failure, int failureCount
 
     public boolean isActive() {
         return phase == Phase.ACTIVE;
+    }
+
+    public boolean isStoppedForImport() {
+        return phase == Phase.STOPPED && knownIncarnations.length == 0;
     }
 
     public boolean needsNewWorker() {

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierRecordCounts those of the attempts before the checkpoint's
  * @param attemptRecordCounts those of the checkpoint's attempt
  * @param streams the output stream of each worker of the checkpoint's attempt; empty if unknown
+ * @param earlierOutputEpoch the last epoch with output that {@code streams} no longer shows, or 0
  */
 public record RecoveryPoint(
         CheckpointId checkpoint,
@@ -38,7 +40,8 @@ public record RecoveryPoint(
         @Nullable EventTimeState eventTime,
         List<RecordCount> earlierRecordCounts,
         List<RecordCount> attemptRecordCounts,
-        List<StreamPosition> streams) {
+        List<StreamPosition> streams,
+        long earlierOutputEpoch) {
 
     private record PartitionKey(String source, int partition) {}
 
@@ -54,7 +57,31 @@ public record RecoveryPoint(
                 EventTimeState.INITIAL,
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                0);
+    }
+
+    /** Returns the last completed epoch that may have output, or 0. */
+    public long getLastOutputEpoch() {
+        return listOutputEpochs().reduce(earlierOutputEpoch, Math::max);
+    }
+
+    /**
+     * Returns, for each stream, its last completed epoch that may have output after {@code knownPublishedEpoch}, or 0.
+     * The list is empty if no stream has one.
+     */
+    public List<Long> listPendingOutputEpochs(long knownPublishedEpoch) {
+        return listOutputEpochs().anyMatch(epoch -> epoch > knownPublishedEpoch)
+                ? listOutputEpochs()
+                        .mapToObj(epoch -> epoch > knownPublishedEpoch ? epoch : 0)
+                        .toList()
+                : List.of();
+    }
+
+    private LongStream listOutputEpochs() {
+        return streams.isEmpty()
+                ? outboxShards.stream().mapToLong(shards -> checkpoint.epoch())
+                : streams.stream().mapToLong(stream -> Math.min(stream.lastOutputEpoch(), checkpoint.epoch()));
     }
 
     public EventTimeState getEventTime() {
@@ -90,7 +117,8 @@ public record RecoveryPoint(
                 summary == null ? null : getEventTime().advanceTo(summary, attempt.keyGroupOwners(), watermarks),
                 checkpoint.attempt() == attempt.number() ? earlierRecordCounts : getRecordCounts(),
                 summary == null ? List.of() : summary.recordCounts(),
-                completion.streams());
+                completion.streams(),
+                getLastOutputEpoch());
     }
 
     /** Returns the recovery point at an editor's commit. */
@@ -106,7 +134,8 @@ public record RecoveryPoint(
                 eventTime,
                 earlierRecordCounts,
                 attemptRecordCounts,
-                List.of());
+                List.of(),
+                getLastOutputEpoch());
         return commit.maxWatermark() == null ? committed : committed.withLoweredWatermarks(commit.maxWatermark());
     }
 
@@ -122,7 +151,8 @@ public record RecoveryPoint(
                 finish.eventTime(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                0);
     }
 
     RecoveryPoint withPositions(List<SourcePosition> newPositions) {
@@ -137,7 +167,8 @@ public record RecoveryPoint(
                 eventTime,
                 earlierRecordCounts,
                 attemptRecordCounts,
-                streams);
+                streams,
+                earlierOutputEpoch);
     }
 
     RecoveryPoint withAllOutputPublished(List<StreamPosition> finalStreams) {
@@ -152,7 +183,8 @@ public record RecoveryPoint(
                 eventTime,
                 earlierRecordCounts,
                 attemptRecordCounts,
-                finalStreams);
+                finalStreams,
+                getLastOutputEpoch());
     }
 
     /** Returns this point with the lowest watermark for all operators except {@code keptOperators}. */
@@ -199,7 +231,8 @@ public record RecoveryPoint(
                 newEventTime,
                 earlierRecordCounts,
                 attemptRecordCounts,
-                streams);
+                streams,
+                earlierOutputEpoch);
     }
 
     private static long[] createLowestWatermarks(int keyGroupCount) {

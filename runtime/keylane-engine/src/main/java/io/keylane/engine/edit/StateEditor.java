@@ -57,6 +57,7 @@ public final class StateEditor implements MessageHandler {
     private @Nullable Session session;
     private @Nullable StagedEdit staged;
     private long @Nullable [] finalWatermarks;
+    private @Nullable CheckpointId replacedCheckpoint;
     private volatile String waitReason = "a leading coordinator";
 
     private static final class Session {
@@ -193,6 +194,12 @@ public final class StateEditor implements MessageHandler {
         return finished;
     }
 
+    /** Like {@link #finishEdit}, but is fenced unless {@code checkpoint} is still the last of the job that it replaces. */
+    public CompletableFuture<CheckpointId> finishImport(long[] keyGroupWatermarks, CheckpointId checkpoint) {
+        replacedCheckpoint = checkpoint;
+        return finishEdit(keyGroupWatermarks);
+    }
+
     /** Fails {@code future} if the edit fails. */
     void propagateFailure(CompletableFuture<?> future) {
         var unused = finished.whenComplete((checkpoint, failure) -> {
@@ -327,7 +334,8 @@ public final class StateEditor implements MessageHandler {
                 session == null ? 0 : session.grant.jobId(),
                 session == null ? 0 : session.grant.attempt(),
                 staged,
-                finalWatermarks);
+                finalWatermarks,
+                replacedCheckpoint);
         coordinators.forEach(coordinator -> environment.getTransport().sendMessage(coordinator.name(), request));
     }
 }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class CertificateScopeTest extends TransportFixture {
     private static final Message SEGMENT = TestNode.createBulkMessage(new byte[1]);
-    private static final Message EDIT = new EditMessage.EditRequest("job", 1, null, 0, 0, null, null);
+    private static final Message EDIT = new EditMessage.EditRequest("job", 1, null, 0, 0, null, null, null);
     private static final Message DELETION = new EditMessage.JobDeletion(1);
 
     @TempDir

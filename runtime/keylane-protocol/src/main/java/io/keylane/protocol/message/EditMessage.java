@@ -65,7 +65,8 @@ public sealed interface EditMessage extends Message {
             int jobId,
             int attempt,
             @Nullable StagedEdit staged,
-            long @Nullable [] finalWatermarks)
+            long @Nullable [] finalWatermarks,
+            @Nullable CheckpointId replacedCheckpoint)
             implements EditMessage {}
 
     /** The editor's attempt, and the committed state of its job. */

@@ -3,6 +3,7 @@ package io.keylane.cli.command;
 import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.transfer.load.ExportFiles;
+import io.keylane.transfer.load.ImportGuard;
 import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.RunningVersionGuard;
 import io.keylane.transfer.load.StateImporter;
@@ -25,8 +26,7 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
             if (replacesJob) {
                 RunningVersionGuard.checkWorkers(client, jobName, source.getCatalog());
             }
-            OutputGuard guard =
-                    repeatsOutput ? OutputGuard.NONE : OutputGuard.forbidRewind(client, graph, source.getPositions());
+            OutputGuard guard = new ImportGuard(client::describeOutput, graph, source.getHeader(), repeatsOutput);
             // Otherwise nothing says that output in the destination ends at the imported offsets.
             if (replacesJob || repeatsOutput) {
                 guard = guard.withExistingOutput(graph);

@@ -79,6 +79,10 @@ public final class ExportFiles implements ImportSource {
         chunks = new LineChunks(files);
     }
 
+    public ExportHeader getHeader() {
+        return header;
+    }
+
     /** Describes what this process has read. */
     public String describeCounts() {
         return "%d entries".formatted(entryCount)

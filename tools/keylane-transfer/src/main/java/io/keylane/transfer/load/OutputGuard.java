@@ -4,12 +4,16 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.graph.Operation;
-import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses an import or restore whose job would publish results a second time. */
 public interface OutputGuard {
@@ -32,26 +36,32 @@ public interface OutputGuard {
     /** Refuses to replace a job that has processed input beyond {@code positions}. */
     static OutputGuard forbidRewind(ClusterClient client, JobGraph graph, List<SourcePosition> positions) {
         return (instanceId, isFinal) -> {
-            CheckpointSummary last = client.getStatus().lastCheckpoint();
-            if (last == null || graph.getDestination() == null) {
-                return;
-            }
-            for (CheckpointSummary.SourceOffset current : last.sourceOffsets()) {
-                for (SourcePosition position : positions) {
-                    if (position.source().equals(current.source())
-                            && position.partition() == current.partition()
-                            && position.offset() < current.offset()) {
-                        throw createRefusal(
-                                "The job has processed partition=%d of source='%s' up to offset=%d, but the new state ends at offset=%d"
-                                        .formatted(
-                                                current.partition(),
-                                                current.source(),
-                                                current.offset(),
-                                                position.offset()));
-                    }
-                }
+            String rewind = findRewind(client.describeOutput(), graph, positions);
+            if (rewind != null && graph.getDestination() != null) {
+                throw createRefusal(rewind);
             }
         };
+    }
+
+    /** Describes input that {@code job} has processed beyond {@code positions}, or returns null. A partition that they lack is read from its start. */
+    static @Nullable String findRewind(OutputResponse job, JobGraph graph, List<SourcePosition> positions) {
+        if (job.checkpoint().equals(CheckpointId.INITIAL)) {
+            return null;
+        }
+        Map<String, Map<Integer, Long>> offsets = positions.stream()
+                .collect(Collectors.groupingBy(
+                        SourcePosition::source,
+                        Collectors.toMap(SourcePosition::partition, SourcePosition::offset, Math::min)));
+        for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
+            for (SourcePosition current : job.positions()) {
+                long offset = offsets.getOrDefault(read.name(), Map.of()).getOrDefault(current.partition(), 0L);
+                if (current.source().equals(read.name()) && offset < current.offset()) {
+                    return "The job has processed partition=%d of source='%s' up to offset=%d, but the new state ends at offset=%d"
+                            .formatted(current.partition(), current.source(), current.offset(), offset);
+                }
+            }
+        }
+        return null;
     }
 
     /** Also requires that the savepoint's own job has published nothing after it, and then blocks that job. */
@@ -78,7 +88,7 @@ public interface OutputGuard {
         };
     }
 
-    private static StartupException createRefusal(String cause) {
+    static StartupException createRefusal(String cause) {
         return new StartupException(
                 cause + ", so those results would be published again. Pass --repeat-output to accept that");
     }

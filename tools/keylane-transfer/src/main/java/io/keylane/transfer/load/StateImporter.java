@@ -11,6 +11,7 @@ import io.keylane.engine.edit.EditException;
 import io.keylane.engine.edit.StateEditor;
 import io.keylane.engine.worker.PartitionDiscovery;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
@@ -109,9 +110,10 @@ public final class StateImporter {
             source.loadState(
                     new ImportSession(client.getAccess(), session, editor, grant, progress, () -> hasCommitted = true));
             stopReplacedJob();
+            CheckpointId replacedCheckpoint = client.describeOutput().checkpoint();
             guard.checkOutput(grant.instanceId(), true);
             long[] watermarks = source.getWatermarks(keyGroupCount);
-            awaitStep(session, editor, session.submitStep(() -> editor.finishEdit(watermarks)));
+            awaitStep(session, editor, session.submitStep(() -> editor.finishImport(watermarks, replacedCheckpoint)));
             return true;
         } catch (EditException exception) {
             if (exception.isFenced() && !isLastAttempt) {
@@ -121,11 +123,11 @@ public final class StateImporter {
         }
     }
 
-    /** A job that completes checkpoints publishes them before it ends. Any other one is replaced as it is. */
+    /** A job that completes checkpoints publishes them before it ends. The guard decides about any other one. */
     private void stopReplacedJob() {
         JobState state = replacesJob ? client.getStatus().jobState() : null;
         if (state == JobState.RUNNING || state == JobState.FINISHED) {
-            client.stopJob(STOP_TIMEOUT);
+            client.stopJobForImport(STOP_TIMEOUT);
         }
     }
 

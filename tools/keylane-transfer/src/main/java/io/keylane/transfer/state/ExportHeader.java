@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param base64Formats the format of each {@code OPERATOR/STATE} whose values are Base64, and so name no fields
  * @param keyFormats see {@link ExportedKeyFormats}
  * @param formerPartitionCounts see {@link PinnedCheckpoint}
+ * @param pendingOutputEpochs for each output stream, its last epoch that was not known to be published, or 0
  */
 @JsonInclude(Include.NON_NULL)
 public record ExportHeader(
@@ -44,7 +45,9 @@ public record ExportHeader(
         @Nullable List<@Nullable OperatorTime> operators,
         @Nullable Map<String, String> base64Formats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> keyFormats,
-        @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts) {
+        @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts,
+        @Nullable String jobInstanceId,
+        @Nullable List<@Nullable Long> pendingOutputEpochs) {
 
     private static final int FORMAT_VERSION = 3;
 
@@ -70,7 +73,11 @@ public record ExportHeader(
             @Nullable List<@Nullable Long> watermarks,
             @Nullable List<@Nullable Long> cleanupWatermarks) {}
 
-    static ExportHeader describeCheckpoint(PinnedCheckpoint pin, EventTimeState eventTime, List<StateFormat> formats) {
+    static ExportHeader describeCheckpoint(
+            PinnedCheckpoint pin,
+            EventTimeState eventTime,
+            List<StateFormat> formats,
+            @Nullable List<Long> pendingOutputEpochs) {
         long[] watermarks = pin.keyGroupWatermarks();
         long minimum = Arrays.stream(watermarks).min().orElseThrow();
         long maximum = Arrays.stream(watermarks).max().orElseThrow();
@@ -106,7 +113,9 @@ public record ExportHeader(
                         .collect(Collectors.toMap(
                                 StateFormat::getName, format -> format.schema().valueFormat())),
                 ExportedKeyFormats.listFormats(formats),
-                pin.formerPartitionCounts());
+                pin.formerPartitionCounts(),
+                pin.jobInstanceId(),
+                pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));
     }
 
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
@@ -157,6 +166,7 @@ public record ExportHeader(
         }
         header.toEventTime(false);
         header.toFormerPartitionCounts();
+        header.toPendingOutputEpochs();
         return header;
     }
 
@@ -197,6 +207,16 @@ public record ExportHeader(
             }
         });
         return countsBySource;
+    }
+
+    /** Returns null if the header does not say. */
+    public @Nullable List<Long> toPendingOutputEpochs() {
+        if (pendingOutputEpochs != null && pendingOutputEpochs.stream().anyMatch(Objects::isNull)) {
+            throw new IllegalArgumentException("pending_output_epochs must be an array of numbers");
+        }
+        return pendingOutputEpochs == null
+                ? null
+                : pendingOutputEpochs.stream().map(Objects::requireNonNull).toList();
     }
 
     public long[] toWatermarks(int count) {

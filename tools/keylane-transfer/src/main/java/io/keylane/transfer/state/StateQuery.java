@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Writes all state of one checkpoint, or that of one key, as JSON. */
@@ -34,9 +35,10 @@ final class StateQuery {
     }
 
     /** Writes a header line, then one line per entry. */
-    void writeAllEntries() throws IOException {
+    void writeAllEntries(Function<PinnedCheckpoint, List<Long>> pendingOutputFinder) throws IOException {
         generator.setRootValueSeparator(null);
-        generator.writePOJO(ExportHeader.describeCheckpoint(checkpoint, readEventTime(), formats));
+        generator.writePOJO(ExportHeader.describeCheckpoint(
+                checkpoint, readEventTime(), formats, pendingOutputFinder.apply(checkpoint)));
         generator.writeRaw('\n');
         scanner.scanRanges(ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length), entry -> {
             writeEntry(entry);
@@ -51,9 +53,10 @@ final class StateQuery {
         int shard = KeyGroups.getKeyGroup(key, checkpoint.keyGroupWatermarks().length);
         generator.writeStartObject();
         JsonNode header = ValueJson.MAPPER.valueToTree(
-                ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats));
+                ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats, null));
         for (Map.Entry<String, JsonNode> field : header.properties()) {
-            if (!Set.of("key_group_watermarks", "operators", "base64_formats").contains(field.getKey())) {
+            if (!Set.of("key_group_watermarks", "job_instance_id", "operators", "base64_formats")
+                    .contains(field.getKey())) {
                 generator.writePOJOField(field.getKey(), field.getValue());
             }
         }

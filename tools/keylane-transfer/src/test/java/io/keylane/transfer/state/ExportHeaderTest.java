@@ -58,7 +58,8 @@ class ExportHeaderTest {
                 KEY_GROUP_WATERMARKS,
                 eventTime,
                 Map.of());
-        byte[] json = ValueJson.MAPPER.writeValueAsBytes(ExportHeader.describeCheckpoint(pin, eventTime, List.of()));
+        byte[] json = ValueJson.MAPPER.writeValueAsBytes(
+                ExportHeader.describeCheckpoint(pin, eventTime, List.of(), List.of()));
         return ExportHeader.parseHeader(json, 0, json.length);
     }
 }

@@ -1,0 +1,25 @@
+package io.keylane.coordinator.admin;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
+import java.util.List;
+
+/**
+ * The answer to {@code GET /output}: how far a job's committed output reaches.
+ *
+ * @param instanceId empty if the job does not exist
+ * @param checkpoint the last completed one
+ * @param lastOutputEpoch its last epoch that may have output, or 0
+ * @param pendingEpochs for each stream, its last epoch whose output may be unpublished, or 0; empty if none has one
+ */
+public record OutputResponse(
+        String instanceId,
+        int streamCount,
+        CheckpointId checkpoint,
+        List<SourcePosition> positions,
+        long lastOutputEpoch,
+        long publishedEpoch,
+        List<Long> pendingEpochs) {
+    public static final OutputResponse NO_JOB =
+            new OutputResponse("", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of());
+}

@@ -1,0 +1,175 @@
+package io.keylane.transfer.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Sink;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.coordinator.admin.OutputResponse;
+import io.keylane.engine.edit.OutputSuccession;
+import io.keylane.engine.output.StreamProgress;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.transfer.state.ExportHeader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ImportGuardTest {
+    private static final String OFFSETS = "'source_offsets':[{'source':'input','partition':0,'offset':10}]";
+    private static final String EXPORT = OFFSETS + ",'checkpoint':'1-40','job_instance_id':'original'";
+    private static final String PUBLISHED_EXPORT = EXPORT + ",'pending_output_epochs':[]";
+
+    private final CopyJob job = new CopyJob();
+    private final JobGraph graph = JobGraph.buildGraph(job, List.of());
+
+    @ParameterizedTest(name = "repeatsOutput={0}")
+    @ValueSource(booleans = {false, true})
+    void refusesExportWithPendingOutputUntilDestinationHasIt(boolean repeatsOutput) {
+        String header = EXPORT + ",'pending_output_epochs':[0,39]";
+        job.progress.put("original/1", new StreamProgress(1, 39, 5).encodeProgress());
+        assertThat(findRefusal(OutputResponse.NO_JOB, header, repeatsOutput)).hasMessageContaining("would lose them");
+
+        job.progress.put("original/1", new StreamProgress(1, 40, 0).encodeProgress());
+        assertThat(findRefusal(OutputResponse.NO_JOB, header, repeatsOutput)).isNull();
+    }
+
+    @Test
+    void refusesHeaderWithoutEpochsIfReplacedJobHasPendingOutput() {
+        OutputResponse crashed = describeJob("original", 40, List.of(40L), 10);
+
+        assertThat(findRefusal(crashed, OFFSETS, false)).hasMessageContaining("would lose them");
+        assertThat(findRefusal(crashed, OFFSETS + ",'pending_output_epochs':[]", false))
+                .isNull();
+    }
+
+    @Test
+    void refusesExportThatPrecedesOutputOfTimers() {
+        OutputResponse later = describeJob("original", 41, List.of(), 10);
+
+        assertThat(findRefusal(later, PUBLISHED_EXPORT, false)).hasMessageContaining("epoch=41", "--repeat-output");
+        assertThat(findRefusal(later, PUBLISHED_EXPORT, true)).isNull();
+        assertThat(findRefusal(describeJob("original", 40, List.of(), 10), PUBLISHED_EXPORT, false))
+                .isNull();
+    }
+
+    @Test
+    void refusesSecondImportOfExportOnlyAfterOutputOfFirst() {
+        assertThat(findRefusal(describeJob("imported", 3, List.of(), 10), PUBLISHED_EXPORT, false))
+                .hasMessageContaining("--repeat-output");
+        assertThat(findRefusal(describeJob("imported", 0, List.of(), 10), PUBLISHED_EXPORT, false))
+                .isNull();
+    }
+
+    @Test
+    void refusesRewindOfAddedPartitionAndOfJobThatHasNotRun() {
+        assertThat(findRefusal(describeJob("original", 0, List.of(), 10, 3), PUBLISHED_EXPORT, false))
+                .hasMessageContaining("partition=1", "offset=3");
+        assertThat(findRefusal(describeJob("imported", 0, List.of(), 20), PUBLISHED_EXPORT, false))
+                .hasMessageContaining("partition=0", "offset=20");
+    }
+
+    @Test
+    void makesLaterRestoreOfReplacedJobRefuse() {
+        job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
+
+        assertThat(findRefusal(describeJob("original", 40, List.of(), 10), PUBLISHED_EXPORT, false))
+                .isNull();
+
+        assertThat(new OutputSuccession(job, "original", new CheckpointId(1, 40), 1)
+                        .findRepeatedOutput(new UUID(0, 2).toString(), false))
+                .contains("already continued");
+    }
+
+    private Throwable findRefusal(OutputResponse replacedJob, String headerFields, boolean repeatsOutput) {
+        byte[] json = ("{" + headerFields.replace('\'', '"') + "}").getBytes(UTF_8);
+        var guard = new ImportGuard(
+                () -> replacedJob, graph, ExportHeader.parseHeader(json, 0, json.length), repeatsOutput);
+        return catchThrowable(() -> guard.checkOutput(new UUID(0, 1).toString(), true));
+    }
+
+    private static OutputResponse describeJob(
+            String instanceId, long lastOutputEpoch, List<Long> pendingEpochs, long... offsets) {
+        List<SourcePosition> positions = IntStream.range(0, offsets.length)
+                .mapToObj(partition -> new SourcePosition("input", partition, "topic", offsets[partition], 0))
+                .toList();
+        return new OutputResponse(
+                instanceId, 1, new CheckpointId(1, 50), positions, lastOutputEpoch, 39, pendingEpochs);
+    }
+
+    /** Only stores progress, by instance id and stream index. */
+    private static final class CopyJob implements Job, Source<String>, Sink<String>, Destination {
+        final Map<String, byte[]> progress = new HashMap<>();
+
+        @Override
+        public String getName() {
+            return "job";
+        }
+
+        @Override
+        public void defineGraph(JobGraph graph, List<String> arguments) {
+            graph.readFrom("input", this).writeTo(this);
+        }
+
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return List.of();
+        }
+
+        @Override
+        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Destination getDestination() {
+            return this;
+        }
+
+        @Override
+        public String describeOutage() {
+            return "";
+        }
+
+        @Override
+        public void open() {}
+
+        @Override
+        public void encodeRecord(String record, ByteWriter writer) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public StreamWriter openStream(String jobInstanceId, int streamIndex) {
+            String name = jobInstanceId + "/" + streamIndex;
+            return new StreamWriter() {
+                @Override
+                public byte[] readProgress() {
+                    return progress.get(name);
+                }
+
+                @Override
+                public void publishRecords(EncodedRecords records, byte[] newProgress) {
+                    progress.put(name, newProgress);
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+    }
+}
