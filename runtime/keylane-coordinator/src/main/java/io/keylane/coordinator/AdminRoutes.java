@@ -62,6 +62,14 @@ final class AdminRoutes {
                 "GET",
                 "/savepoints",
                 query -> callLeader(leader -> leader.listSavepoints(query.getOrDefault("job", ""))));
+        context.addAdminRoute(
+                "GET",
+                "/erasure-scope",
+                query -> callLeader(leader -> leader.describeErasureScope(query.getOrDefault("job", ""))));
+        context.addAdminRoute(
+                "POST",
+                "/decommission/wiped",
+                query -> awaitResult(callLeader(leader -> leader.markNodeWiped(query.getOrDefault("node", "")))));
         for (boolean isRegistered : new boolean[] {true, false}) {
             context.addAdminRoute(
                     "POST",

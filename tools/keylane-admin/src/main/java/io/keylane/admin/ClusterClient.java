@@ -2,6 +2,7 @@ package io.keylane.admin;
 
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
@@ -154,6 +155,17 @@ public final class ClusterClient {
         String path = isDecommissioned ? "/decommission" : "/decommission/cancel";
         return retryRequest(
                 () -> client.postJson(findLeaderAddress(), path, Map.of("node", nodeName), ClusterResponse.class));
+    }
+
+    /** Returns when the coordinators have stored that the decommissioned node's disk holds no entry. */
+    public void markNodeWiped(String nodeName) {
+        retryRequest(() ->
+                client.postJson(findLeaderAddress(), "/decommission/wiped", Map.of("node", nodeName), Boolean.class));
+    }
+
+    public ErasureScope describeErasureScope(String jobName) {
+        return retryRequest(() ->
+                client.getJson(findLeaderAddress(), "/erasure-scope", Map.of("job", jobName), ErasureScope.class));
     }
 
     /** Returns whether the job had an unfinished import. */

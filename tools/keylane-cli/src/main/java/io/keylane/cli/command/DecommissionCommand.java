@@ -26,6 +26,12 @@ final class DecommissionCommand implements Callable<Integer> {
     @Option(names = "--cancel", description = "Lets the storage node hold shards again.")
     boolean isCancelled;
 
+    @Option(
+            names = "--data-destroyed",
+            description =
+                    "Confirms that the files of a storage node that is not running no longer exist, so that erasures skip it.")
+    boolean isDataDestroyed;
+
     @Override
     public Integer call() throws IOException {
         LocalCluster cluster = target.findLocalCluster();
@@ -35,25 +41,43 @@ final class DecommissionCommand implements Callable<Integer> {
             System.out.printf("%s accepts shards again.%n", nodeName);
             return 0;
         }
-        if (cluster == null || cluster.readManifest().findNode(nodeName).role() != Role.WORKER) {
-            client.decommissionNode(nodeName, true);
-            new ShardMoveMonitor(client, System.err::println).waitUntilEmpty(nodeName);
-            if (client.describeCluster()
-                    .findNode(nodeName)
-                    .filter(node -> node.isAlive())
-                    .isPresent()) {
-                NodeWiper.wipeNode(client, nodeName);
-            } else if (cluster == null) {
-                System.out.printf(
-                        "%s is not running, so its files still hold state that no erasure will reach.%n", nodeName);
+        // A local node that has left the cluster is no longer in the manifest.
+        boolean isLocalNode = cluster != null
+                && (!isDataDestroyed
+                        || cluster.readManifest().nodes().stream()
+                                .anyMatch(node -> node.name().equals(nodeName)));
+        boolean isStorageNode = cluster == null
+                || !isLocalNode
+                || cluster.readManifest().findNode(nodeName).role() != Role.WORKER;
+        boolean isWiped = isStorageNode && emptyStorageNode(client);
+        if (isWiped) {
+            client.markNodeWiped(nodeName);
+        }
+        if (cluster != null && isLocalNode) {
+            cluster.createResizer().removeNode(nodeName);
+            if (isStorageNode && !isWiped) {
+                client.markNodeWiped(nodeName);
+            }
+            System.out.printf("%s has left the cluster.%n", nodeName);
+        } else {
+            System.out.printf("%s holds no shards. Stop its process and delete its data directory.%n", nodeName);
+            if (!isWiped) {
+                System.out.println(
+                        "Its files may still hold state, so each erasure exits with 1 until you have done that,"
+                                + " and repeated this command with --data-destroyed.");
             }
         }
-        if (cluster == null) {
-            System.out.printf("%s holds no shards. Stop its process and delete its data directory.%n", nodeName);
-        } else {
-            cluster.createResizer().removeNode(nodeName);
-            System.out.printf("%s has left the cluster.%n", nodeName);
-        }
         return 0;
+    }
+
+    /** Moves the shards off the node, and returns whether its files hold no entry any more. */
+    private boolean emptyStorageNode(ClusterClient client) throws IOException {
+        client.decommissionNode(nodeName, true);
+        new ShardMoveMonitor(client, System.err::println).waitUntilEmpty(nodeName);
+        boolean isAlive = client.describeCluster()
+                .findNode(nodeName)
+                .filter(node -> node.isAlive())
+                .isPresent();
+        return isAlive ? NodeWiper.wipeNode(client, nodeName) : isDataDestroyed;
     }
 }

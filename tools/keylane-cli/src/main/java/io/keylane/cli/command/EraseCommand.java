@@ -29,7 +29,7 @@ final class EraseCommand implements Callable<Integer> {
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
-            description = "The wait for the storage nodes' files. Default: ${DEFAULT-VALUE}.")
+            description = "Each wait for storage nodes or savepoints. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 3600;
 
     @Option(

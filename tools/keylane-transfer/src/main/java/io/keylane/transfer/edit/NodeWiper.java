@@ -4,7 +4,9 @@ import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.engine.edit.DiskPurge;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.transfer.session.ToolSession;
@@ -19,32 +21,51 @@ public final class NodeWiper {
 
     private NodeWiper() {}
 
-    /** The node must be running, and hold no shard. */
-    public static void wipeNode(ClusterClient client, String nodeName) throws IOException {
-        for (ClusterResponse.JobSummary job : client.describeCluster().jobs()) {
+    /**
+     * The node must be running, and hold no shard. Returns false if its log may still have entries of an import or
+     * restore that has no checkpoint yet.
+     */
+    public static boolean wipeNode(ClusterClient client, String nodeName) throws IOException {
+        List<ClusterResponse.JobSummary> jobs = client.describeCluster().jobs();
+        boolean isComplete = jobs.stream().noneMatch(ClusterResponse.JobSummary::hasUnfinishedImport);
+        for (ClusterResponse.JobSummary job : jobs) {
             ClusterClient jobClient = new ClusterClient(client.getAccess(), job.name());
             if (jobClient.getStatus().lastCheckpoint() != null) {
                 // A node that knows this checkpoint also knows that its shards have moved.
                 PinnedCheckpoint checkpoint = PinnedScan.describeCheckpoint(jobClient);
                 for (NodeEndpoint node : checkpoint.placement().nodes()) {
                     if (node.name().equals(nodeName)) {
-                        wipeJob(client.getAccess(), node, checkpoint);
+                        wipeJob(client.getAccess(), node, checkpoint.jobId(), checkpoint.checkpoint(), new int[0]);
                     }
                 }
+            } else if (client.describeErasureScope(job.name()).holders().stream()
+                    .anyMatch(holder -> holder.isInPlacement() && holder.name().equals(nodeName))) {
+                isComplete = false;
             }
         }
+        ErasureScope scope = client.describeErasureScope("");
+        for (ErasureScope.Holder holder : scope.holders()) {
+            NodeEndpoint node = holder.endpoint();
+            if (node != null && node.name().equals(nodeName)) {
+                wipeJob(client.getAccess(), node, 0, CheckpointId.INITIAL, scope.deletedJobIds());
+            }
+        }
+        return isComplete;
     }
 
-    private static void wipeJob(ClusterAccess access, NodeEndpoint node, PinnedCheckpoint checkpoint)
+    private static void wipeJob(
+            ClusterAccess access, NodeEndpoint node, int jobId, CheckpointId checkpoint, int[] deletedJobIds)
             throws IOException {
         try (ToolSession session = new ToolSession(access)) {
             // Naming any shard makes the node delete its log.
             var purge = new DiskPurge(
                     session.getEnvironment(),
-                    checkpoint.jobId(),
+                    jobId,
                     List.of(node.name()),
-                    checkpoint.checkpoint(),
-                    new int[] {0});
+                    checkpoint,
+                    new int[] {0},
+                    List.of(),
+                    deletedJobIds);
             session.getEnvironment().getTransport().registerEndpoint(node);
             session.awaitStep(
                     session.submitStep(purge::startPurge),

@@ -1,19 +1,13 @@
 package io.keylane.transfer.edit;
 
 import io.keylane.admin.ClusterClient;
-import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
+import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.SavepointLocation;
-import io.keylane.coordinator.admin.StatusResponse;
-import io.keylane.engine.client.ClientSettings;
-import io.keylane.engine.edit.DiskPurge;
-import io.keylane.engine.edit.EditException;
 import io.keylane.engine.edit.KeyEraser;
-import io.keylane.engine.edit.StateEditor;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.StateCatalog;
-import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.SavepointEraser;
 import io.keylane.transfer.savepoint.SavepointManifest;
@@ -26,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,13 +31,10 @@ import java.util.stream.IntStream;
 
 /** Erases keys from a job's state, and then from the storage nodes' disks. */
 public final class StateEraser {
-    private static final int MAX_ATTEMPT_COUNT = 3;
     private static final int MAX_REPORTED_KEY_COUNT = 20;
+    private static final Duration MIN_EDIT_TIMEOUT = Duration.ofMinutes(2);
 
-    /** The job completes no checkpoint while the command waits for its attempt. */
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
-
-    private static final Duration EDIT_TIMEOUT = Duration.ofMinutes(2);
+    private record JobErasure(int jobId, KeyEraser.Erasure erasure) {}
 
     private final ClusterClient client;
     private final String jobName;
@@ -65,73 +57,122 @@ public final class StateEraser {
         ValueJson<?> keyFormat = StateFormat.selectOperator(StateFormat.listFormats(graph, catalog), operator)
                 .get(0)
                 .key();
-        List<byte[]> keys = arguments.stream()
-                .map(argument -> argument.serializeKey(keyFormat))
-                .toList();
+        List<byte[]> keys = serializeKeys(arguments, keyFormat);
         Set<Path> namedSavepoints = new LinkedHashSet<>();
         for (Path savepoint : savepoints) {
             StateFormat.listFormats(
                     graph, SavepointManifest.readManifest(savepoint).catalog());
             namedSavepoints.add(savepoint.toRealPath());
         }
-        requireNoUnfinishedImport();
-        Set<ByteBuffer> unmatchedKeys =
-                keys.stream().map(ByteBuffer::wrap).collect(Collectors.toCollection(HashSet::new));
-        eraseFromJob(operator, keys, erasure -> {
-            unmatchedKeys.retainAll(erasure.unmatchedKeys());
-            output.accept("Erased %d entries at checkpoint %s.".formatted(erasure.entryCount(), erasure.checkpoint()));
-        });
-        eraseFromSavepoints(operator, keys, namedSavepoints, output).forEach(unmatchedKeys::remove);
-        requireNoMismatch(
-                operator,
-                IntStream.range(0, keys.size())
-                        .filter(index -> unmatchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
-                        .mapToObj(arguments::get)
-                        .toList());
-    }
-
-    /** An import is a job of its own, whose shards the erasure would miss. */
-    private void requireNoUnfinishedImport() {
-        if (client.describeCluster().jobs().stream()
-                .anyMatch(job -> job.name().equals(jobName) && job.hasUnfinishedImport())) {
+        if (hasUnfinishedImport()) {
             throw new StartupException(
                     ("Nothing was erased: an unfinished import or restore of job='%s' may hold the keys too."
                                     + " Finish it, or run 'keylane state discard-import'")
                             .formatted(jobName));
         }
+        JobErasure result = eraseFromJob(operator, keys);
+        KeyEraser.Erasure erasure = result.erasure;
+        output.accept("Erased %d entries at checkpoint %s.".formatted(erasure.entryCount(), erasure.checkpoint()));
+        HolderPurge purge = new HolderPurge(client, jobName, result.jobId, erasure, purgeTimeout, progress);
+        List<String> removedNodeNames = purge.purgeHolders();
+        List<String> failures = new ArrayList<>();
+        Set<Integer> matchedIndexes = eraseFromSavepoints(operator, arguments, namedSavepoints, output, failures);
+        // In this order: an import that has ended since the first check has replaced the job.
+        if (hasUnfinishedImport()) {
+            failures.add(
+                    "an import or restore that began during the erasure. Finish or discard it, and repeat the command");
+        }
+        failures.addAll(describeUnreachedData(purge.readScope(), removedNodeNames));
+        if (!failures.isEmpty()) {
+            throw new StartupException("The keys are erased from the job, but may remain in "
+                    + String.join(".%nThey may also remain in ".formatted(), failures));
+        }
+        requireNoMismatch(
+                operator,
+                IntStream.range(0, keys.size())
+                        .filter(index -> erasure.unmatchedKeys().contains(ByteBuffer.wrap(keys.get(index)))
+                                && !matchedIndexes.contains(index))
+                        .mapToObj(arguments::get)
+                        .toList());
     }
 
-    /** Returns the keys that had an entry. If a savepoint is unreachable, it fails after erasing from all others. */
-    private Set<ByteBuffer> eraseFromSavepoints(
-            String operator, List<byte[]> keys, Set<Path> namedSavepoints, Consumer<String> output) throws IOException {
-        Set<Path> directories = new LinkedHashSet<>(namedSavepoints);
+    private static List<byte[]> serializeKeys(List<KeyArgument> arguments, ValueJson<?> keyFormat) {
+        return arguments.stream()
+                .map(argument -> argument.serializeKey(keyFormat))
+                .toList();
+    }
+
+    /** An import is a job of its own, whose shards the erasure would miss. */
+    private boolean hasUnfinishedImport() {
+        return client.describeCluster().jobs().stream()
+                .anyMatch(job -> job.name().equals(jobName) && job.hasUnfinishedImport());
+    }
+
+    /** A removed node that {@code scope} lacks has been wiped since the purge. */
+    private static List<String> describeUnreachedData(ErasureScope scope, List<String> removedNodeNames) {
         List<String> failures = new ArrayList<>();
+        List<String> nodeNames = scope.holders().stream()
+                .map(ErasureScope.Holder::name)
+                .filter(removedNodeNames::contains)
+                .toList();
+        if (!nodeNames.isEmpty()) {
+            failures.add(
+                    ("the files of the decommissioned storage nodes %s. Start each and repeat 'keylane cluster decommission',"
+                                    + " or destroy its data and repeat that with --data-destroyed")
+                            .formatted(nodeNames));
+        }
+        scope.lostJobs().forEach(job -> failures.add("a job that the coordinators' log has lost: " + job));
+        return failures;
+    }
+
+    /** Returns the indexes of the keys that had an entry, and adds what it could not reach to {@code failures}. */
+    private Set<Integer> eraseFromSavepoints(
+            String operator,
+            List<KeyArgument> arguments,
+            Set<Path> namedSavepoints,
+            Consumer<String> output,
+            List<String> failures)
+            throws IOException {
+        Set<Path> directories = new LinkedHashSet<>(namedSavepoints);
+        Set<String> unreachedSavepoints = new LinkedHashSet<>();
         for (SavepointLocation location : client.listSavepoints(jobName)) {
-            RegisteredSavepoints.waitUntilWritten(location, purgeTimeout);
-            String failure = RegisteredSavepoints.findAccessFailure(location);
+            if (location.equals(SavepointLocation.UNLISTED)) {
+                failures.add(
+                        "savepoints that the list lacks, since the coordinators have lost their log. Name them with"
+                                + " --savepoint from now on, and confirm that with 'keylane savepoint forget --unlisted'");
+                continue;
+            }
+            String failure;
+            try {
+                RegisteredSavepoints.waitUntilWritten(location, purgeTimeout);
+                failure = RegisteredSavepoints.findAccessFailure(location);
+            } catch (StartupException timeout) {
+                failure = timeout.getMessage();
+            }
             if (failure == null) {
                 directories.add(Path.of(location.path()));
             } else {
-                failures.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
+                unreachedSavepoints.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
             }
         }
-        Set<ByteBuffer> allMatchedKeys = new HashSet<>();
+        Set<Integer> allMatchedIndexes = new HashSet<>();
         for (Path directory : directories) {
             try {
-                Set<ByteBuffer> matchedKeys = SavepointEraser.eraseKeys(directory, graph, operator, keys, purgeTimeout);
-                allMatchedKeys.addAll(matchedKeys);
-                output.accept("Erased %d keys from %s.".formatted(matchedKeys.size(), directory));
+                Set<Integer> matchedIndexes = SavepointEraser.eraseKeys(
+                        directory, graph, operator, format -> serializeKeys(arguments, format), purgeTimeout);
+                allMatchedIndexes.addAll(matchedIndexes);
+                output.accept("Erased %d keys from %s.".formatted(matchedIndexes.size(), directory));
             } catch (IOException | StartupException exception) {
-                failures.add("%s (%s)"
+                unreachedSavepoints.add("%s (%s)"
                         .formatted(directory, exception instanceof IOException ? exception : exception.getMessage()));
             }
         }
-        if (!failures.isEmpty()) {
-            throw new StartupException(("The keys are erased from the job, but may remain in these savepoints: %s.%n"
-                            + "Repeat the command on a machine that can write them. For one that no longer exists, run 'keylane savepoint forget'")
-                    .formatted(String.join("; ", failures)));
+        if (!unreachedSavepoints.isEmpty()) {
+            failures.add(("these savepoints: %s.%nRepeat the command on a machine that can write them."
+                            + " For one that no longer exists, run 'keylane savepoint forget'")
+                    .formatted(String.join("; ", unreachedSavepoints)));
         }
-        return allMatchedKeys;
+        return allMatchedIndexes;
     }
 
     private static void requireNoMismatch(String operator, List<KeyArgument> unmatched) {
@@ -143,53 +184,25 @@ public final class StateEraser {
                             Collectors.joining(", ", "", unmatched.size() > MAX_REPORTED_KEY_COUNT ? " and more" : ""));
             throw new StartupException(
                     ("%d of the keys matched nothing in operator='%s': %s. They are misspelled, or were erased before."
-                                    + " The erasure of all other keys is complete")
+                                    + " The erasure of all other keys is complete, and no file holds an earlier entry of these")
                             .formatted(unmatched.size(), operator, locations));
         }
     }
 
-    /** Calls {@code onCommit} when the job no longer has the keys, and returns when no storage node's file has them. */
-    private void eraseFromJob(String operator, List<byte[]> keys, Consumer<KeyEraser.Erasure> onCommit)
-            throws IOException {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try (ToolSession session = new ToolSession(client.getAccess())) {
-                runErasure(session, operator, keys, onCommit);
-                return;
-            } catch (EditException exception) {
-                if (!exception.isFenced() || attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw new StartupException(String.valueOf(exception.getMessage()), exception);
-                }
-            }
-        }
-    }
-
-    private void runErasure(
-            ToolSession session, String operator, List<byte[]> keys, Consumer<KeyEraser.Erasure> onCommit)
-            throws IOException {
-        var editor = new StateEditor(
-                session.getEnvironment(), client.getAccess().coordinators(), jobName, null, ClientSettings.DEFAULT);
-        EditGrant grant = session.awaitStep(
-                session.submitStep(editor::startEdit), START_TIMEOUT, editor::getWaitReason, progress);
-        KeyEraser.Erasure erasure = session.awaitStep(
-                session.submitStep(() -> KeyEraser.eraseKeys(editor, grant, operator, keys)
-                        .thenCompose(result -> editor.finishEdit(new long[0]).thenApply(checkpoint -> result))),
-                EDIT_TIMEOUT,
-                editor::getWaitReason,
-                progress);
-        onCommit.accept(erasure);
-        // The status omits nodes that were decommissioned and have ended.
-        List<String> nodeNames = client.getStatus().storageNodes().stream()
-                .map(StatusResponse.StorageNodeStatus::name)
-                .filter(name -> editor.getPlacement().nodes().stream()
-                        .anyMatch(node -> node.name().equals(name)))
-                .toList();
-        var purge = new DiskPurge(
-                session.getEnvironment(), grant.jobId(), nodeNames, erasure.checkpoint(), erasure.shards());
-        try {
-            session.awaitStep(session.submitStep(purge::startPurge), purgeTimeout, purge::getWaitReason, progress);
-        } catch (ClusterUnavailableException exception) {
-            throw new StartupException(
-                    exception.getMessage() + ". Their disks may still hold the keys: repeat the command", exception);
-        }
+    /** The edit reads all timers of the keys' shards, so it may take as long as the purge. */
+    private JobErasure eraseFromJob(String operator, List<byte[]> keys) throws IOException {
+        return ToolSession.runEdit(
+                client,
+                jobName,
+                progress,
+                (session, editor, grant) -> new JobErasure(
+                        grant.jobId(),
+                        session.awaitStep(
+                                session.submitStep(() -> KeyEraser.eraseKeys(editor, grant, operator, keys)
+                                        .thenCompose(result ->
+                                                editor.finishEdit(new long[0]).thenApply(checkpoint -> result))),
+                                Collections.max(List.of(MIN_EDIT_TIMEOUT, purgeTimeout)),
+                                editor::getWaitReason,
+                                progress)));
     }
 }

@@ -8,6 +8,7 @@ import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.transfer.state.StateFormat;
+import io.keylane.transfer.state.ValueJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -20,7 +21,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,20 +38,35 @@ public final class SavepointEraser {
     private final Path directory;
     private final SavepointManifest manifest;
 
-    private SavepointEraser(Path directory, JobGraph graph) throws IOException {
+    private SavepointEraser(Path directory) throws IOException {
         this.directory = directory;
         manifest = SavepointManifest.readManifest(directory);
-        // The keys were serialized by this graph.
-        StateFormat.listFormats(graph, manifest.catalog());
     }
 
-    /** Returns those of {@code keys} that had an entry. It waits up to {@code lockTimeout} for other commands. */
-    public static Set<ByteBuffer> eraseKeys(
-            Path directory, JobGraph graph, String operator, List<byte[]> keys, Duration lockTimeout)
+    /**
+     * Returns the indexes of the keys that had an entry. It waits up to {@code lockTimeout} for other commands.
+     *
+     * @param keySerializer gives the keys' bytes in the savepoint's format, which may be an earlier release's
+     */
+    public static Set<Integer> eraseKeys(
+            Path directory,
+            JobGraph graph,
+            String operator,
+            Function<ValueJson<?>, List<byte[]>> keySerializer,
+            Duration lockTimeout)
             throws IOException {
         try (var unused = SavepointLock.lockForWriting(directory, lockTimeout)) {
             movePendingFiles(directory);
-            return new SavepointEraser(directory, graph).rewriteShards(operator, keys);
+            SavepointEraser eraser = new SavepointEraser(directory);
+            List<byte[]> keys = keySerializer.apply(
+                    StateFormat.selectOperator(StateFormat.listFormats(graph, eraser.manifest.catalog()), operator)
+                            .get(0)
+                            .key());
+            Set<ByteBuffer> matchedKeys = eraser.rewriteShards(operator, keys);
+            return IntStream.range(0, keys.size())
+                    .filter(index -> matchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
+                    .boxed()
+                    .collect(Collectors.toSet());
         }
     }
 

@@ -26,7 +26,6 @@ import io.keylane.store.StoreMemory;
 import io.keylane.transfer.session.Futures;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,12 +116,12 @@ class SavepointEraserTest {
                 .writeManifest(directory);
     }
 
-    private Set<ByteBuffer> eraseKeys(List<String> keys, Duration lockTimeout) throws IOException {
+    private Set<Integer> eraseKeys(List<String> keys, Duration lockTimeout) throws IOException {
         return SavepointEraser.eraseKeys(
                 directory,
                 graph,
                 "counts",
-                keys.stream().map(Serializers.STRING::toBytes).toList(),
+                format -> keys.stream().map(format::serializeArgument).toList(),
                 lockTimeout);
     }
 
@@ -138,7 +137,7 @@ class SavepointEraserTest {
         try (Savepoint savepoint = Savepoint.open(directory)) {
             savepoint.verifyBlocks();
         }
-        assertThat(eraseKeys(KEYS, LOCK_TIMEOUT)).containsExactly(ByteBuffer.wrap(Serializers.STRING.toBytes("kept")));
+        assertThat(eraseKeys(KEYS, LOCK_TIMEOUT)).containsExactly(KEYS.indexOf("kept"));
     }
 
     @Test
