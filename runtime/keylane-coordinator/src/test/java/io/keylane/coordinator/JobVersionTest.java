@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class JobVersionTest {
     private final ScriptedCluster cluster = new ScriptedCluster(2, 3);
@@ -41,5 +46,50 @@ final class JobVersionTest {
         cluster.runForMillis(1000);
         assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
         assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RESTARTING);
+    }
+
+    @ParameterizedTest(name = "rollsBack={0}")
+    @ValueSource(booleans = {true, false})
+    void forgetsSourceOfVersionThatCompletedNoCheckpoint(boolean rollsBack) {
+        startVersion("wrong", List.of(createLimitsPosition("wrong-file", 5)), false);
+        if (rollsBack) {
+            startVersion("graph", List.of(), true);
+            assertThat(cluster.getJob().recoveryPoint().positions()).hasSize(4);
+        }
+        ScriptedWorker corrected = startVersion("corrected", List.of(createLimitsPosition("correct-file", 2)), true);
+        assertThat(listLimitsOffsets(corrected)).containsExactly(2L);
+    }
+
+    @Test
+    void keepsStartOffsetOfUnchangedSourceUntilFirstCheckpoint() {
+        startVersion("failing", List.of(createLimitsPosition("file", 5)), false);
+        ScriptedWorker corrected = startVersion("corrected", List.of(createLimitsPosition("file", 9)), true);
+        assertThat(listLimitsOffsets(corrected)).containsExactly(5L);
+    }
+
+    private static SourcePosition createLimitsPosition(String identity, long offset) {
+        return new SourcePosition("limits", 0, identity, offset, Long.MIN_VALUE);
+    }
+
+    private static List<Long> listLimitsOffsets(ScriptedWorker worker) {
+        return worker.assignment.partitions().stream()
+                .map(AssignedPartition::position)
+                .filter(position -> position.source().equals("limits"))
+                .map(SourcePosition::offset)
+                .toList();
+    }
+
+    private ScriptedWorker startVersion(
+            String fingerprint, List<SourcePosition> addedPositions, boolean isAcknowledging) {
+        List<ScriptedWorker> successors = cluster.startWorkers();
+        for (ScriptedWorker worker : successors) {
+            worker.graphFingerprint = fingerprint;
+            worker.isAcknowledging = isAcknowledging;
+            worker.startPositions = Stream.concat(worker.startPositions.stream(), addedPositions.stream())
+                    .toList();
+        }
+        cluster.runForMillis(2000);
+        assertThat(cluster.getJob().attempt().graphFingerprint()).isEqualTo(fingerprint);
+        return successors.get(0);
     }
 }

@@ -9,9 +9,11 @@ import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -24,8 +26,8 @@ public final class AttemptPlanner {
 
     /** Returns a fatal failure if a worker has found another input under the name of a stored one, otherwise null. */
     public static @Nullable Failure findReplacedInput(JobRecord job, List<WorkerRegistration> workers) {
-        Map<String, Map<Integer, SourcePosition>> stored =
-                indexPositions(job.recoveryPoint().positions());
+        List<SourcePosition> storedPositions = selectStoredPositions(job, workers);
+        Map<String, Map<Integer, SourcePosition>> stored = indexPositions(storedPositions);
         for (WorkerRegistration worker : workers) {
             for (SourcePosition found : worker.startPositions()) {
                 SourcePosition position =
@@ -41,7 +43,7 @@ public final class AttemptPlanner {
                                     position.identity());
                     return new Failure(true, message, found.source(), found.partition(), position.offset());
                 } else if (!stored.containsKey(found.source())) {
-                    Failure rename = findRenamedSource(job, worker, found);
+                    Failure rename = findRenamedSource(storedPositions, worker, found);
                     if (rename != null) {
                         return rename;
                     }
@@ -52,8 +54,9 @@ public final class AttemptPlanner {
     }
 
     /** Refuses a new source that would read the input of a missing one again. */
-    private static @Nullable Failure findRenamedSource(JobRecord job, WorkerRegistration worker, SourcePosition added) {
-        for (SourcePosition stored : job.recoveryPoint().positions()) {
+    private static @Nullable Failure findRenamedSource(
+            List<SourcePosition> storedPositions, WorkerRegistration worker, SourcePosition added) {
+        for (SourcePosition stored : storedPositions) {
             if (stored.identity().equals(added.identity())
                     && worker.startPositions().stream()
                             .noneMatch(position -> position.source().equals(stored.source()))
@@ -95,7 +98,7 @@ public final class AttemptPlanner {
             assignedWorkers.add(new AssignedWorker(worker.endpoint(), worker.incarnation(), tasks));
             taskCount += tasks.length;
         }
-        List<SourcePosition> positions = resolvePositions(job.recoveryPoint().positions(), workers);
+        List<SourcePosition> positions = resolvePositions(selectStoredPositions(job, workers), workers);
         int keyGroupCount = job.placement().getShardCount();
         Map<String, List<Integer>> formerCounts =
                 listFormerPartitionCounts(job, workers, positions, isAlignmentFinished);
@@ -123,7 +126,42 @@ public final class AttemptPlanner {
                 layout.assignPartitions(positions, formerCounts.keySet()),
                 Math.max(job.attempt().streamCount(), workers.size()),
                 mergeSinkPartitionCounts(job, workers),
-                formerCounts);
+                formerCounts,
+                listAddedSources(job, positions));
+    }
+
+    /**
+     * Returns the stored positions, without each source that no checkpoint has and that the workers' version lacks or
+     * points to other input. An unchanged source keeps its start: "latest" would skip the records since then.
+     */
+    private static List<SourcePosition> selectStoredPositions(JobRecord job, List<WorkerRegistration> workers) {
+        List<SourcePosition> stored = job.recoveryPoint().positions();
+        WorkerRegistration worker = workers.get(0);
+        if (worker.graphFingerprint().equals(job.attempt().graphFingerprint())) {
+            return stored;
+        }
+        Map<String, Map<Integer, SourcePosition>> found = indexPositions(worker.startPositions());
+        Set<String> changedSources = new HashSet<>();
+        for (SourcePosition position : stored) {
+            SourcePosition current =
+                    found.getOrDefault(position.source(), Map.of()).get(position.partition());
+            if (current == null || !current.identity().equals(position.identity())) {
+                changedSources.add(position.source());
+            }
+        }
+        changedSources.retainAll(job.listUncheckpointedSources());
+        return stored.stream()
+                .filter(position -> !changedSources.contains(position.source()))
+                .toList();
+    }
+
+    private static List<String> listAddedSources(JobRecord job, List<SourcePosition> positions) {
+        Set<String> storedSources =
+                indexPositions(job.recoveryPoint().positions()).keySet();
+        return indexPositions(positions).keySet().stream()
+                .filter(source -> !storedSources.contains(source)
+                        || job.listUncheckpointedSources().contains(source))
+                .toList();
     }
 
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
@@ -143,7 +181,8 @@ public final class AttemptPlanner {
                 share,
                 1,
                 alone.sinkPartitionCounts(),
-                Map.of());
+                Map.of(),
+                List.of());
     }
 
     /**
@@ -177,8 +216,7 @@ public final class AttemptPlanner {
             List<WorkerRegistration> workers,
             List<SourcePosition> positions,
             Predicate<String> isAlignmentFinished) {
-        Map<String, Map<Integer, SourcePosition>> stored =
-                indexPositions(job.recoveryPoint().positions());
+        Map<String, Map<Integer, SourcePosition>> stored = indexPositions(selectStoredPositions(job, workers));
         Map<String, List<Integer>> countsBySource = new TreeMap<>();
         Map<String, Map<Integer, SourcePosition>> previous = indexPositions(job.attempt().partitions().stream()
                 .map(AssignedPartition::position)

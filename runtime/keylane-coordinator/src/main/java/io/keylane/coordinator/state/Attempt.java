@@ -13,6 +13,7 @@ import java.util.Map;
  * @param streamCount the highest worker count of this or any earlier attempt
  * @param sinkPartitionCounts the highest partition count that any worker has found for each target of the sinks
  * @param formerPartitionCounts as in the assignment
+ * @param addedSources those that the parent checkpoint lacks
  */
 public record Attempt(
         int number,
@@ -23,9 +24,11 @@ public record Attempt(
         List<AssignedPartition> partitions,
         int streamCount,
         Map<String, Integer> sinkPartitionCounts,
-        Map<String, List<Integer>> formerPartitionCounts) {
+        Map<String, List<Integer>> formerPartitionCounts,
+        List<String> addedSources) {
     /** Precedes the first attempt. */
-    static final Attempt NONE = new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of());
+    static final Attempt NONE =
+            new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of());
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber) {
@@ -42,7 +45,8 @@ public record Attempt(
                 List.of(),
                 streamCount,
                 sinkPartitionCounts,
-                newFormerPartitionCounts);
+                newFormerPartitionCounts,
+                List.of());
     }
 
     public boolean hasWorkerName(String workerName) {

@@ -100,6 +100,11 @@ public record JobRecord(
         return attempt.number() > 0 && getCompleted().attempt() == attempt.number();
     }
 
+    /** Returns the sources for which {@code recoveryPoint} has only the positions at which the attempt started. */
+    public List<String> listUncheckpointedSources() {
+        return hasAttemptCompletedCheckpoint() ? List.of() : attempt.addedSources();
+    }
+
     /** Returns the message that starts the attempt. Valid until the attempt has completed a checkpoint. */
     public Assignment toAssignment() {
         return createAssignment(
@@ -200,9 +205,11 @@ public record JobRecord(
         if (change instanceof StartAttempt start) {
             newCatalog = start.catalog();
             newAttempt = start.attempt();
-            newRecoveryPoint = recoveryPoint.withPositions(newAttempt.partitions().stream()
-                    .map(AssignedPartition::position)
-                    .toList());
+            newRecoveryPoint = recoveryPoint
+                    .withoutSources(listUncheckpointedSources())
+                    .withPositions(newAttempt.partitions().stream()
+                            .map(AssignedPartition::position)
+                            .toList());
             List<String> oldOperators = storedCatalog.listOperators();
             List<String> newOperators = newCatalog.listOperators();
             if (start.suspendsRemovedOperators()) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last completed checkpoint, with all that a new attempt needs to continue from it.
  *
- * @param positions every partition that the job has ever been assigned, including those of removed sources
+ * @param positions every partition of a checkpoint or the current attempt, including those of removed sources
  * @param placementVersion the lowest placement version under which its segments had a quorum; it never decreases
  * @param outboxShards the outbox shards of each worker of the checkpoint's attempt
  * @param publishedEpoch the epoch through which all output is known to be visible
@@ -155,6 +155,15 @@ public record RecoveryPoint(
                 0);
     }
 
+    RecoveryPoint withoutSources(List<String> sources) {
+        return withWatermarks(
+                positions.stream()
+                        .filter(position -> !sources.contains(position.source()))
+                        .toList(),
+                keyGroupWatermarks,
+                eventTime);
+    }
+
     RecoveryPoint withPositions(List<SourcePosition> newPositions) {
         return new RecoveryPoint(
                 checkpoint,
@@ -219,7 +228,7 @@ public record RecoveryPoint(
     }
 
     private RecoveryPoint withWatermarks(
-            List<SourcePosition> newPositions, long[] newWatermarks, EventTimeState newEventTime) {
+            List<SourcePosition> newPositions, long[] newWatermarks, @Nullable EventTimeState newEventTime) {
         return new RecoveryPoint(
                 checkpoint,
                 newPositions,

@@ -90,7 +90,8 @@ final class PlanningTest {
                 even.assignPartitions(positions, Set.of()),
                 workerCount,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                List.of());
 
         TaskLayout layout = SurvivorLayout.planLayout(
                 previous,

@@ -177,7 +177,8 @@ final class ClusterStateTest {
                 List.of(),
                 1,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                List.of());
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 
