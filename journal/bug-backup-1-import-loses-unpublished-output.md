@@ -13,6 +13,7 @@ only if the replaced job has completed no checkpoint since that check.
 | Option | Verdict |
 |---|---|
 | Ask only the coordinators | They forget a publication after the last commit when the leader restarts, so a `FAILED` job could never be exported and imported. |
+| Trust the inspected progress | The first version, with which the finder's script still lost 400 results in one run. An inspection shows the progress record of an open transaction too. The guard now opens the stream, as a takeover does. |
 | Read the destination in the export | The default of `inspectStream` fences the stream, which would restart a running job with a custom sink. |
 | Publish the outboxes from the command | Would avoid the refusal, but needs a second takeover outside the workers. Starting the job once does the same. |
 

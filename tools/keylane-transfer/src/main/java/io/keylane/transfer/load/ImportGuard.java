@@ -4,6 +4,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
+import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.graph.Operation;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.edit.OutputSuccession;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an import whose job would skip output that is unpublished, or repeat output that is published.
@@ -77,16 +79,27 @@ public record ImportGuard(
     /** The coordinators learn of a publication later than the destination, and not at all after a crash. */
     private static void requirePublished(Destination destination, String instanceId, List<Long> pendingEpochs) {
         boolean isPublished = IntStream.range(0, pendingEpochs.size())
-                .filter(index -> pendingEpochs.get(index) > 0)
-                .allMatch(index -> {
-                    StreamSnapshot stream = destination.inspectStream(instanceId, index);
-                    return stream != null
-                            && StreamProgress.decodeProgress(stream.progress()).epoch() > pendingEpochs.get(index);
-                });
+                .allMatch(index -> pendingEpochs.get(index) == 0
+                        || isPublished(destination, instanceId, index, pendingEpochs.get(index)));
         if (!isPublished) {
             throw new StartupException("The state includes input whose results the job has committed but may not have"
                     + " published, and the import would lose them. Start the job, stop it and export again. To give those"
                     + " results up, set \"pending_output_epochs\":[] in the header");
         }
+    }
+
+    /** An inspection also shows the progress of a transaction that never committed. Only a writer, which fences the job's, resolves it. */
+    private static boolean isPublished(Destination destination, String instanceId, int streamIndex, long epoch) {
+        StreamSnapshot stream = destination.inspectStream(instanceId, streamIndex);
+        if (stream == null || !coversEpoch(stream.progress(), epoch)) {
+            return false;
+        }
+        try (StreamWriter writer = destination.openStream(instanceId, streamIndex)) {
+            return coversEpoch(writer.readProgress(), epoch);
+        }
+    }
+
+    private static boolean coversEpoch(byte @Nullable [] progress, long epoch) {
+        return progress != null && StreamProgress.decodeProgress(progress).epoch() > epoch;
     }
 }

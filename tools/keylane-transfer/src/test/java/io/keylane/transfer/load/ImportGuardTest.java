@@ -12,6 +12,7 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.OutputResponse;
@@ -46,6 +47,15 @@ class ImportGuardTest {
 
         job.progress.put("original/1", new StreamProgress(1, 40, 0).encodeProgress());
         assertThat(findRefusal(OutputResponse.NO_JOB, header, repeatsOutput)).isNull();
+    }
+
+    @Test
+    void refusesExportWhoseLastTransactionNeverCommitted() {
+        job.progress.put("original/0", new StreamProgress(1, 39, 0).encodeProgress());
+        job.uncommittedProgress = new StreamProgress(1, 41, 0).encodeProgress();
+
+        assertThat(findRefusal(OutputResponse.NO_JOB, EXPORT + ",'pending_output_epochs':[40]", false))
+                .hasMessageContaining("would lose them");
     }
 
     @Test
@@ -114,6 +124,14 @@ class ImportGuardTest {
     /** Only stores progress, by instance id and stream index. */
     private static final class CopyJob implements Job, Source<String>, Sink<String>, Destination {
         final Map<String, byte[]> progress = new HashMap<>();
+        byte[] uncommittedProgress;
+
+        @Override
+        public StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
+            return uncommittedProgress == null
+                    ? Destination.super.inspectStream(jobInstanceId, streamIndex)
+                    : new StreamSnapshot(uncommittedProgress, false, StreamSnapshot.Overlap.SHARED);
+        }
 
         @Override
         public String getName() {
