@@ -5,6 +5,7 @@ import io.keylane.node.NodeContext;
 import io.keylane.node.NodeProcess;
 import io.keylane.node.NodeRole;
 import io.keylane.node.admin.AdminClient;
+import io.keylane.node.admin.AdminTarget;
 import io.keylane.node.config.ConfigurationFile;
 import io.keylane.node.config.Setting;
 import io.keylane.node.security.ClusterAuthority;
@@ -93,11 +94,11 @@ final class LoopbackCluster implements AutoCloseable {
     }
 
     <T> T getJson(String name, String path, Map<String, String> parameters, Class<T> type) throws IOException {
-        return client.getJson(getAdminAddress(name), path, parameters, type);
+        return client.getJson(getAdminTarget(name), path, parameters, type);
     }
 
     <T> T postJson(String name, String path, Map<String, String> parameters, Class<T> type) throws IOException {
-        return client.postJson(getAdminAddress(name), path, parameters, type);
+        return client.postJson(getAdminTarget(name), path, parameters, type);
     }
 
     /** Polls all coordinators until a leader's status meets {@code condition}. */
@@ -123,7 +124,7 @@ final class LoopbackCluster implements AutoCloseable {
 
     boolean isVerified(String name) {
         try {
-            return client.sendRequest("GET", getAdminAddress(name), "/metrics", Map.of())
+            return client.sendRequest("GET", getAdminTarget(name), "/metrics", Map.of())
                     .lines()
                     .anyMatch(line -> line.matches("keylane_coordinator_verified.* 1(\\.0)?"));
         } catch (IOException e) {
@@ -136,8 +137,9 @@ final class LoopbackCluster implements AutoCloseable {
         nodes.values().parallelStream().forEach(NodeProcess::close);
     }
 
-    private InetSocketAddress getAdminAddress(String name) {
-        return new InetSocketAddress(InetAddress.getLoopbackAddress(), adminPorts.get(name));
+    private AdminTarget getAdminTarget(String name) {
+        return new AdminTarget(
+                "coordinator", name, new InetSocketAddress(InetAddress.getLoopbackAddress(), adminPorts.get(name)));
     }
 
     private record ScriptedRole(String name, Consumer<Environment> starter) implements NodeRole {

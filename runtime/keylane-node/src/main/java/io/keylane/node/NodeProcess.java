@@ -3,6 +3,7 @@ package io.keylane.node;
 import io.keylane.node.admin.AdminHandler;
 import io.keylane.node.admin.AdminResponse;
 import io.keylane.node.admin.AdminServer;
+import io.keylane.node.admin.AdminTarget;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.security.CertificateScope;
@@ -10,7 +11,6 @@ import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.node.transport.NetworkFaults;
 import io.keylane.protocol.NodeEndpoint;
-import io.keylane.protocol.message.Role;
 import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -21,7 +21,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +82,8 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
         resources.push(environment);
         InetSocketAddress adminAddress =
                 new InetSocketAddress(bindAddress, configuration.get(CommonSettings.ADMIN_PORT));
-        adminServer = new AdminServer(adminAddress, credentials, tls, failureHandler);
+        adminServer = new AdminServer(
+                new AdminTarget(role.getName(), endpoint.name(), adminAddress), credentials, tls, failureHandler);
         resources.push(adminServer);
     }
 
@@ -130,11 +130,7 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
 
     /** Peers enforce {@code scope}; this reports the cause on the node that has the wrong certificate. */
     private static void checkScope(CertificateScope scope, String nodeName, String roleName) {
-        Role role = Arrays.stream(Role.values())
-                .filter(candidate -> candidate.toString().equals(roleName))
-                .findFirst()
-                .orElse(null);
-        String violation = scope.findViolation(nodeName, role);
+        String violation = scope.findNodeViolation(nodeName, roleName);
         if (violation != null) {
             throw new StartupException(violation + "; issue another with keylane init --from");
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.node.admin.AdminClient;
 import io.keylane.node.admin.AdminException;
 import io.keylane.node.admin.AdminServer;
+import io.keylane.node.admin.AdminTarget;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.ConfigurationFile;
 import io.keylane.node.security.CertificateScope;
@@ -28,6 +29,7 @@ import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -86,8 +88,8 @@ class NodeProcessTest {
         return NodeProcess.startEmbedded(new EchoRole(), configuration, failures::add);
     }
 
-    private static InetSocketAddress getAddress(int port) {
-        return new InetSocketAddress(NetUtil.LOCALHOST4, port);
+    private static AdminTarget getTarget(int port) {
+        return new AdminTarget("echo", "echo-0", new InetSocketAddress(NetUtil.LOCALHOST4, port));
     }
 
     @ParameterizedTest(name = "tls={0}")
@@ -96,7 +98,7 @@ class NodeProcessTest {
         try (NodeProcess node = startNode("cluster.tls=" + isTlsEnabled);
                 ClientEnvironment tool = ClientEnvironment.open(securityDirectory, isTlsEnabled, failures::add)) {
             AdminClient client = AdminClient.create(securityDirectory, isTlsEnabled);
-            InetSocketAddress address = getAddress(node.getAdminPort());
+            AdminTarget address = getTarget(node.getAdminPort());
             assertThat(client.isHealthy(address)).isTrue();
             Map<String, String> parameters = Map.of("text", "a&b=c; ü+\r\n");
             assertThat(client.getJson(address, "/echo", parameters, EchoRole.Echo.class))
@@ -121,8 +123,7 @@ class NodeProcessTest {
         }
     }
 
-    private static void assertError(
-            AdminClient client, InetSocketAddress address, String path, int status, String message) {
+    private static void assertError(AdminClient client, AdminTarget address, String path, int status, String message) {
         assertThatThrownBy(() -> client.sendRequest("POST", address, path, Map.of()))
                 .hasMessageContaining(message)
                 .isInstanceOfSatisfying(AdminException.class, error -> assertThat(error.getStatusCode())
@@ -159,7 +160,7 @@ class NodeProcessTest {
             assertThat(getStatusCode(
                             node, "/metrics", credentials.listAdminKeys().get(0), scraper))
                     .isEqualTo(401);
-            InetSocketAddress address = getAddress(node.getAdminPort());
+            AdminTarget address = getTarget(node.getAdminPort());
             assertError(
                     AdminClient.create(directory.resolve("foreign"), false), address, "/faults/network", 401, "token");
             assertThat(AdminClient.create(securityDirectory, false)
@@ -209,7 +210,7 @@ class NodeProcessTest {
                 List.of(),
                 new CertificateScope(Set.of(Role.WORKER), List.of()));
         try (NodeProcess node = startNode("cluster.security-directory=" + memberDirectory)) {
-            assertThat(AdminClient.create(securityDirectory, false).isHealthy(getAddress(node.getAdminPort())))
+            assertThat(AdminClient.create(securityDirectory, false).isHealthy(getTarget(node.getAdminPort())))
                     .isTrue();
         }
         ClusterCredentials member = ClusterCredentials.load(memberDirectory);
@@ -225,14 +226,45 @@ class NodeProcessTest {
                 .hasMessageContaining("admin.token does not exist");
     }
 
+    @ParameterizedTest(name = "{0}/{1} as {2}/{3}, tls={4}")
+    @CsvSource({
+        "storage, storage-3, storage, storage-0, false, is storage/storage-3",
+        "storage, storage-3, worker, storage-3, true, is storage/storage-3",
+        "storage, storage-3, coordinator, coordinator-0, false, did not prove",
+        "coordinator, coordinator-0, coordinator, coordinator-0, false, did not prove",
+        "storage, storage-0, storage, storage-0, true, issued only for the nodes"
+    })
+    void acceptsAnswerOnlyFromAddressedNode(
+            String role, String name, String expectedRole, String expectedName, boolean isTlsEnabled, String message) {
+        Path memberDirectory = directory.resolve("member");
+        var scope = new CertificateScope(Set.of(Role.STORAGE), List.of("storage-3"));
+        ClusterAuthority.issueCredentials(securityDirectory, memberDirectory, "member", List.of(), scope);
+        ClusterCredentials member = ClusterCredentials.load(memberDirectory);
+        var node = new AdminTarget(role, name, getTarget(0).address());
+        try (var server =
+                new AdminServer(node, member, isTlsEnabled ? member.loadTlsContexts() : null, failures::add)) {
+            server.markStarted();
+            var target = new AdminTarget(
+                    expectedRole, expectedName, getTarget(server.getPort()).address());
+            assertError(AdminClient.create(securityDirectory, isTlsEnabled), target, "/ready", 401, message);
+        }
+    }
+
+    @Test
+    void refusesReadableKeyWithoutTls() throws IOException {
+        Files.setPosixFilePermissions(
+                securityDirectory.resolve("node.key"), PosixFilePermissions.fromString("rw-r--r--"));
+        assertThatThrownBy(() -> startNode().close()).hasMessageContaining("node.key is readable by all users");
+    }
+
     @Test
     void answersUnavailableUntilStarted() {
         ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
-        try (AdminServer server = new AdminServer(getAddress(0), credentials, null, failures::add)) {
+        try (AdminServer server = new AdminServer(getTarget(0), credentials, null, failures::add)) {
             AdminClient client = AdminClient.create(securityDirectory, false);
-            assertThat(client.isHealthy(getAddress(server.getPort()))).isFalse();
+            assertThat(client.isHealthy(getTarget(server.getPort()))).isFalse();
             server.markStarted();
-            assertThat(client.isHealthy(getAddress(server.getPort()))).isTrue();
+            assertThat(client.isHealthy(getTarget(server.getPort()))).isTrue();
         }
     }
 
@@ -317,7 +349,7 @@ class NodeProcessTest {
             do {
                 line = process.errorReader(StandardCharsets.UTF_8).readLine();
             } while (!portMatcher.reset(line).matches());
-            InetSocketAddress address = getAddress(Integer.parseInt(portMatcher.group(1)));
+            AdminTarget address = getTarget(Integer.parseInt(portMatcher.group(1)));
             AdminClient client = AdminClient.create(securityDirectory, false);
             waitUntil(() -> client.isHealthy(address));
             if (cause.equals("sigterm")) {

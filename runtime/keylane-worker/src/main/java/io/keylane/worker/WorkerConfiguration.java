@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The {@code worker.*} settings. */
 public final class WorkerConfiguration {
@@ -31,6 +33,11 @@ public final class WorkerConfiguration {
     private static final int HEAP_BYTES_PER_PENDING_BYTE = 4;
     private static final TaskLimits DEFAULT_LIMITS = TaskLimits.createDefault(MIN_TASK_CACHE_BYTES);
 
+    private static final String CREDENTIAL_NAME =
+            "(?is)(?:password|secret|token|jaas|credential|user\\.info|keystore\\.key)";
+    private static final Pattern CREDENTIAL_ASSIGNMENT = Pattern.compile(CREDENTIAL_NAME + "[^=]*=(.+)");
+    private static final Pattern CREDENTIAL_OPTION = Pattern.compile("-[^=]*" + CREDENTIAL_NAME);
+
     public static final Setting<String> JOB = new Setting<>(
             "worker.job", null, "The name of a job on the class path.", SettingParsers::parseNonEmptyText);
     public static final Setting<Optional<String>> JOB_NAME = new Setting<>(
@@ -42,7 +49,8 @@ public final class WorkerConfiguration {
             "worker.job-arguments",
             "[]",
             "The job's arguments, as a JSON array of strings.",
-            WorkerConfiguration::parseArguments);
+            WorkerConfiguration::parseArguments,
+            true);
     public static final Setting<List<String>> CONFIRMED_REMOVALS = new Setting<>(
             "worker.confirmed-removals",
             "",
@@ -150,6 +158,20 @@ public final class WorkerConfiguration {
         return graph;
     }
 
+    /** Hides the credentials among {@code arguments} in {@code message}, since a job's parser may quote what it refuses. */
+    public static String maskCredentials(String message, List<String> arguments) {
+        String masked = message;
+        for (int index = 0; index < arguments.size(); index++) {
+            String argument = arguments.get(index);
+            Matcher assignment = CREDENTIAL_ASSIGNMENT.matcher(argument);
+            boolean followsOption = index > 0
+                    && CREDENTIAL_OPTION.matcher(arguments.get(index - 1)).matches();
+            String credential = followsOption ? argument : assignment.find() ? assignment.group(1) : "";
+            masked = credential.isEmpty() ? masked : masked.replace(credential, "(not shown)");
+        }
+        return masked;
+    }
+
     static WorkerSettings createWorkerSettings(Configuration configuration) {
         long cacheBytes = configuration.get(STATE_CACHE);
         int taskCount = configuration.get(TASKS);
@@ -196,7 +218,8 @@ public final class WorkerConfiguration {
     }
 
     private static List<String> parseArguments(String text) {
-        String constraint = "expected a JSON array of strings, such as [\"--window-ms\", \"10000\"]";
+        String constraint =
+                "expected a JSON array of strings, such as [\"--window-ms\", \"10000\"]. In a file, write each backslash twice";
         JsonNode array;
         try {
             array = new ObjectMapper()

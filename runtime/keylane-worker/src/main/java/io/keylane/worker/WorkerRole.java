@@ -81,7 +81,11 @@ public final class WorkerRole implements NodeRole {
                     ? RedactedException.limitLength(String.valueOf(exception.getMessage()))
                     : RedactedException.describeConnectorFailure(exception);
             throw new StartupException(
-                    "Cannot start job '%s': %s".formatted(job.getName(), description),
+                    "Cannot start job '%s': %s"
+                            .formatted(
+                                    job.getName(),
+                                    WorkerConfiguration.maskCredentials(
+                                            description, configuration.get(WorkerConfiguration.JOB_ARGUMENTS))),
                     RedactedException.redactException(exception));
         }
     }

@@ -48,6 +48,20 @@ class WorkerRoleTest {
         assertStartupError(() -> prepareJob(JOB, "worker.job-arguments=" + text), "worker.job-arguments", "JSON array");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "worker.job-arguments=[\"password=\"s3cret\"\"]",
+                "worker.job-arguments [\"s3cret\"]",
+                "worker.job-arguments [\"s3cret\", \"a=b\"]",
+                "worker.job-arguments=[\"ssl.key.password=s3cret\"]"
+            })
+    void quotesNoCredentialOfInvalidArguments(String assignment) {
+        assertThatExceptionOfType(StartupException.class)
+                .isThrownBy(() -> prepareJob(JOB, assignment))
+                .withMessageNotContaining("s3cret");
+    }
+
     @Test
     void dividesStateCacheAmongTasks() {
         WorkerSettings settings = WorkerConfiguration.createWorkerSettings(

@@ -34,7 +34,9 @@ class DeploymentIT {
     void runsOwnJobOnNodesStartedFromOneConfigurationFile() throws IOException {
         Keylane.runCommand("init", "--dir", directory.resolve("authority")).requireSuccess();
         Keylane.runCommand("init", "--dir", directory.resolve("authority")).requireFailure("already exists");
-        Keylane.runCommand("init", "--dir", directory, "--from", directory.resolve("authority"), "--host", "localhost")
+        List<?> issuance = List.of("--dir", directory, "--from", directory.resolve("authority"), "--host", "localhost");
+        assertThat(Keylane.runCommand("init", issuance).errors()).contains("Missing", "--role");
+        Keylane.runCommand("init", issuance, "--role", "coordinator,storage,worker")
                 .requireSuccess();
         Keylane.runCommand(
                         "init",

@@ -10,13 +10,13 @@ import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminClient;
 import io.keylane.node.admin.AdminException;
+import io.keylane.node.admin.AdminTarget;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SkippedRecord;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class ClusterClient {
         return thread;
     });
 
-    private record Leader<R>(InetSocketAddress address, R response) {}
+    private record Leader<R>(AdminTarget target, R response) {}
 
     private interface Request<T> {
         T sendRequest() throws IOException;
@@ -94,7 +94,7 @@ public final class ClusterClient {
     public StatusResponse getStatusWithKeys() {
         Map<String, String> parameters = new HashMap<>(jobParameters);
         parameters.put("keys", "true");
-        return callLeader(leader -> client.getJson(leader.address(), "/status", parameters, StatusResponse.class));
+        return callLeader(leader -> client.getJson(leader.target(), "/status", parameters, StatusResponse.class));
     }
 
     /** Returns the leader's answer to a request that need not name a job. */
@@ -110,7 +110,7 @@ public final class ClusterClient {
             parameters.put("after", afterIdentifier);
         }
         return callLeader(
-                leader -> client.getJson(leader.address(), "/checkpoints", parameters, CheckpointsResponse.class));
+                leader -> client.getJson(leader.target(), "/checkpoints", parameters, CheckpointsResponse.class));
     }
 
     /** Returns when a last checkpoint is complete and published. After {@code timeout}, the leader cancels the stop. */
@@ -134,7 +134,7 @@ public final class ClusterClient {
             Map<String, String> parameters = new HashMap<>(jobParameters);
             parameters.put("timeout_millis", Long.toString(remaining.toMillis()));
             return client.withTimeout(remaining.plus(PROBE_TIMEOUT))
-                    .postJson(leader.address(), path, parameters, StopResponse.class);
+                    .postJson(leader.target(), path, parameters, StopResponse.class);
         });
     }
 
@@ -143,7 +143,7 @@ public final class ClusterClient {
         Map<String, String> parameters = new HashMap<>(jobParameters);
         parameters.putAll(
                 Map.of("source", source, "partition", Integer.toString(partition), "offset", Long.toString(offset)));
-        return callLeader(leader -> client.postJson(leader.address(), "/skip", parameters, SkippedRecord.class));
+        return callLeader(leader -> client.postJson(leader.target(), "/skip", parameters, SkippedRecord.class));
     }
 
     public ClusterResponse describeCluster() {
@@ -170,15 +170,15 @@ public final class ClusterClient {
 
     /** Returns whether the job had an unfinished import. */
     public boolean discardImport() {
-        return callLeader(leader -> client.postJson(leader.address(), "/imports/delete", jobParameters, Boolean.class));
+        return callLeader(leader -> client.postJson(leader.target(), "/imports/delete", jobParameters, Boolean.class));
     }
 
     public void deleteJob() {
-        callLeader(leader -> client.sendRequest("POST", leader.address(), "/jobs/delete", jobParameters));
+        callLeader(leader -> client.sendRequest("POST", leader.target(), "/jobs/delete", jobParameters));
     }
 
     public PinnedCheckpoint pinCheckpoint() {
-        return callLeader(leader -> client.postJson(leader.address(), "/pins", jobParameters, PinnedCheckpoint.class));
+        return callLeader(leader -> client.postJson(leader.target(), "/pins", jobParameters, PinnedCheckpoint.class));
     }
 
     public void renewPin(CheckpointId checkpoint) {
@@ -208,27 +208,27 @@ public final class ClusterClient {
         });
     }
 
-    /** Returns whether the node at {@code adminAddress} has started its role. */
-    public boolean isHealthy(InetSocketAddress adminAddress) {
-        return client.isHealthy(adminAddress);
+    /** Returns whether {@code node} has started its role. */
+    public boolean isHealthy(AdminTarget node) {
+        return client.isHealthy(node);
     }
 
     /** Sends one request to one node of any role, without a retry, and returns the body of the response. */
-    public String callNode(String method, InetSocketAddress adminAddress, String path, Map<String, String> parameters) {
+    public String callNode(String method, AdminTarget node, String path, Map<String, String> parameters) {
         try {
-            return client.sendRequest(method, adminAddress, path, parameters);
+            return client.sendRequest(method, node, path, parameters);
         } catch (IOException exception) {
             throwIfInvalid(exception);
             throw new ClusterUnavailableException(String.valueOf(exception.getMessage()));
         }
     }
 
-    private InetSocketAddress findLeaderAddress() throws IOException {
-        return findLeader("/cluster", ClusterResponse.class).address();
+    private AdminTarget findLeaderAddress() throws IOException {
+        return findLeader("/cluster", ClusterResponse.class).target();
     }
 
     private void sendPinRequest(String path, CheckpointId checkpoint) {
-        callLeader(leader -> client.sendRequest("POST", leader.address(), path, createPinParameters(checkpoint)));
+        callLeader(leader -> client.sendRequest("POST", leader.target(), path, createPinParameters(checkpoint)));
     }
 
     private Map<String, String> createPinParameters(CheckpointId checkpoint) {
@@ -280,9 +280,9 @@ public final class ClusterClient {
 
     private <R> Leader<R> probeCoordinator(
             NodeEndpoint endpoint, String path, Class<R> type, Map<String, IOException> failures) throws IOException {
-        var address = InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
+        AdminTarget target = AdminTarget.forCoordinator(endpoint);
         try {
-            return new Leader<>(address, client.withTimeout(PROBE_TIMEOUT).getJson(address, path, jobParameters, type));
+            return new Leader<>(target, client.withTimeout(PROBE_TIMEOUT).getJson(target, path, jobParameters, type));
         } catch (IOException exception) {
             failures.put(endpoint.name(), exception);
             throw exception;

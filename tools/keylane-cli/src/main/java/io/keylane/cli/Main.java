@@ -14,9 +14,11 @@ import io.keylane.cli.command.SkipCommand;
 import io.keylane.cli.command.StateCommand;
 import io.keylane.cli.command.StatusCommand;
 import io.keylane.node.StartupException;
+import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -74,15 +76,16 @@ public final class Main {
         return root.setUsageHelpWidth(110)
                 // A key or a job argument may start with @.
                 .setExpandAtFiles(false)
-                .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception))
+                .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception, List.of(arguments)))
                 .setExecutionExceptionHandler(
                         (exception, commandLine, result) -> reportFailure(exception, commandLine));
     }
 
-    private static int reportUsageError(ParameterException exception) {
+    private static int reportUsageError(ParameterException exception, List<String> arguments) {
         CommandLine commandLine = exception.getCommandLine();
         PrintWriter errors = commandLine.getErr();
-        errors.println("keylane: " + String.valueOf(exception.getMessage()).replaceFirst("^Error: ", ""));
+        String message = String.valueOf(exception.getMessage()).replaceFirst("^Error: ", "");
+        errors.println("keylane: " + WorkerConfiguration.maskCredentials(message, arguments));
         UnmatchedArgumentException.printSuggestions(exception, errors);
         errors.printf("See \"%s --help\".%n", commandLine.getCommandSpec().qualifiedName());
         return CommandLine.ExitCode.USAGE;

@@ -144,7 +144,7 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
     }
 
     private void sampleMetrics(LocalNode node) {
-        for (String line : client.callNode("GET", node.toAdminAddress(), "/metrics", Map.of())
+        for (String line : client.callNode("GET", node.toAdminTarget(), "/metrics", Map.of())
                 .lines()
                 .toList()) {
             Matcher sample = SAMPLE.matcher(line);

@@ -36,6 +36,7 @@ final class AdminAuthenticator {
 
     private static final int MAX_OPEN_CHALLENGE_COUNT = 4096;
 
+    private final String identity;
     private final String adminToken;
     private final String monitorToken;
     private final AdminSigner signer;
@@ -44,7 +45,8 @@ final class AdminAuthenticator {
     /** Oldest first. */
     private final Set<String> openChallenges = new LinkedHashSet<>();
 
-    AdminAuthenticator(String adminToken, String monitorToken, boolean isTlsEnabled) {
+    AdminAuthenticator(String identity, String adminToken, String monitorToken, boolean isTlsEnabled) {
+        this.identity = identity;
         this.adminToken = adminToken;
         this.monitorToken = monitorToken;
         this.isTlsEnabled = isTlsEnabled;
@@ -61,9 +63,10 @@ final class AdminAuthenticator {
         String nonce = request.headers().get(AdminSigner.NONCE_HEADER, "");
         responseHeaders
                 .set(AdminSigner.CHALLENGE_HEADER, challenge)
+                .set(AdminSigner.IDENTITY_HEADER, identity)
                 .set(
                         AdminSigner.PROOF_HEADER,
-                        signer.signChallenge(nonce, challenge, isTlsEnabled ? null : localAddress));
+                        signer.signChallenge(nonce, challenge, identity, isTlsEnabled ? null : localAddress));
     }
 
     /** Consumes the request's challenge. A request that names one is accepted only with its signature. */

@@ -1,5 +1,6 @@
 package io.keylane.node.admin;
 
+import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterCredentials;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.IOException;
@@ -11,8 +12,9 @@ import java.net.Proxy;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -20,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the admin API of a cluster's nodes. An error response throws {@link AdminException}; an unreachable or silent
- * node throws another {@link IOException}. It never sends the token, and sends a request only to a node that has proved
- * to have it, as {@link AdminSigner} describes. Immutable.
+ * node throws another {@link IOException}. It never sends the token, and sends a request only to a server that has proved
+ * to be the addressed node, as {@link AdminSigner} describes. Immutable.
  */
 public final class AdminClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -30,12 +32,13 @@ public final class AdminClient {
     /** {@code signer} has the key that the node has proved. */
     private record Challenge(String text, AdminSigner signer) {}
 
-    private final List<AdminSigner> signers;
+    private final ClusterCredentials credentials;
     private final @Nullable SSLSocketFactory socketFactory;
     private final Duration responseTimeout;
 
-    private AdminClient(List<AdminSigner> signers, @Nullable SSLSocketFactory socketFactory, Duration responseTimeout) {
-        this.signers = signers;
+    private AdminClient(
+            ClusterCredentials credentials, @Nullable SSLSocketFactory socketFactory, Duration responseTimeout) {
+        this.credentials = credentials;
         this.socketFactory = socketFactory;
         this.responseTimeout = responseTimeout;
     }
@@ -45,31 +48,30 @@ public final class AdminClient {
         ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
         credentials.requireAdminToken();
         SSLSocketFactory factory = isTlsEnabled ? credentials.loadTlsContexts().createSocketFactory() : null;
-        return new AdminClient(
-                credentials.listAdminKeys().stream().map(AdminSigner::new).toList(), factory, DEFAULT_RESPONSE_TIMEOUT);
+        return new AdminClient(credentials, factory, DEFAULT_RESPONSE_TIMEOUT);
     }
 
     /** Returns a client that waits up to {@code timeout} for a response, instead of 10 s. */
     public AdminClient withTimeout(Duration timeout) {
-        return new AdminClient(signers, socketFactory, timeout);
+        return new AdminClient(credentials, socketFactory, timeout);
     }
 
     /** Sends a GET request, and maps the response to a record, an array of records or a {@code JsonNode}. */
-    public <T> T getJson(InetSocketAddress address, String path, Map<String, String> parameters, Class<T> type)
+    public <T> T getJson(AdminTarget target, String path, Map<String, String> parameters, Class<T> type)
             throws IOException {
-        return AdminJson.MAPPER.readValue(sendRequest("GET", address, path, parameters), type);
+        return AdminJson.MAPPER.readValue(sendRequest("GET", target, path, parameters), type);
     }
 
     /** Sends a POST request, and maps the response like {@link #getJson}. */
-    public <T> T postJson(InetSocketAddress address, String path, Map<String, String> parameters, Class<T> type)
+    public <T> T postJson(AdminTarget target, String path, Map<String, String> parameters, Class<T> type)
             throws IOException {
-        return AdminJson.MAPPER.readValue(sendRequest("POST", address, path, parameters), type);
+        return AdminJson.MAPPER.readValue(sendRequest("POST", target, path, parameters), type);
     }
 
     /** Returns whether the node's role has started. */
-    public boolean isHealthy(InetSocketAddress address) {
+    public boolean isHealthy(AdminTarget target) {
         try {
-            sendRequest("GET", address, "/health", Map.of());
+            sendRequest("GET", target, "/health", Map.of());
             return true;
         } catch (IOException exception) {
             return false;
@@ -77,13 +79,13 @@ public final class AdminClient {
     }
 
     /** Sends a request and returns the body of the response. */
-    public String sendRequest(String method, InetSocketAddress address, String path, Map<String, String> parameters)
+    public String sendRequest(String method, AdminTarget target, String path, Map<String, String> parameters)
             throws IOException {
         QueryStringEncoder query = new QueryStringEncoder(path);
         parameters.forEach(query::addParam);
         String uri = query.toString();
-        Challenge challenge = requestChallenge(address);
-        HttpURLConnection connection = openConnection(address, uri);
+        Challenge challenge = requestChallenge(target);
+        HttpURLConnection connection = openConnection(target.address(), uri);
         try {
             connection.setRequestProperty(AdminSigner.CHALLENGE_HEADER, challenge.text());
             connection.setRequestProperty(
@@ -101,30 +103,60 @@ public final class AdminClient {
         }
     }
 
-    /** Returns a challenge of a node that has one of the admin keys. */
-    private Challenge requestChallenge(InetSocketAddress address) throws IOException {
+    /** Returns a challenge of {@code target}. Any node can derive a key from the cluster secret, so none counts for a coordinator. */
+    private Challenge requestChallenge(AdminTarget target) throws IOException {
+        InetSocketAddress address = target.address();
         HttpURLConnection connection = openConnection(address, AdminSigner.CHALLENGE_PATH);
         try {
             String nonce = AdminSigner.generateNonce();
             connection.setRequestProperty(AdminSigner.NONCE_HEADER, nonce);
+            CertificateScope certificateScope = connectAndReadScope(connection);
             int statusCode = connection.getResponseCode();
             String challenge = connection.getHeaderField(AdminSigner.CHALLENGE_HEADER);
             InetSocketAddress expectedAddress =
                     socketFactory == null ? new InetSocketAddress(address.getHostString(), address.getPort()) : null;
             String proof = connection.getHeaderField(AdminSigner.PROOF_HEADER);
-            for (AdminSigner signer : signers) {
+            String identity = connection.getHeaderField(AdminSigner.IDENTITY_HEADER);
+            for (String key : target.isCoordinator() ? credentials.listAdminTokens() : credentials.listAdminKeys()) {
+                AdminSigner signer = new AdminSigner(key);
                 if (statusCode == HttpURLConnection.HTTP_OK
                         && challenge != null
-                        && AdminSigner.isSameSecret(signer.signChallenge(nonce, challenge, expectedAddress), proof)) {
+                        && identity != null
+                        && AdminSigner.isSameSecret(
+                                signer.signChallenge(nonce, challenge, identity, expectedAddress), proof)) {
+                    checkIdentity(target, identity, certificateScope);
                     return new Challenge(challenge, signer);
                 }
             }
             throw new AdminException(
                     HttpURLConnection.HTTP_UNAUTHORIZED,
-                    "The server at port=%d did not prove that it has the admin token; it may belong to another cluster"
-                            .formatted(address.getPort()));
+                    "The server at port=%d did not prove that it has the admin token; it may belong to another cluster, or not be %s"
+                            .formatted(address.getPort(), target.formatIdentity()));
         } finally {
             connection.disconnect();
+        }
+    }
+
+    private static CertificateScope connectAndReadScope(HttpURLConnection connection) throws IOException {
+        connection.connect();
+        try {
+            return connection instanceof HttpsURLConnection secureConnection
+                    ? CertificateScope.fromCertificate(
+                            (X509Certificate) secureConnection.getServerCertificates()[0])
+                    : CertificateScope.UNRESTRICTED;
+        } catch (CertificateParsingException exception) {
+            throw new IOException("The server's certificate is malformed", exception);
+        }
+    }
+
+    private static void checkIdentity(AdminTarget target, String identity, CertificateScope scope)
+            throws AdminException {
+        String violation = identity.equals(target.formatIdentity())
+                ? scope.findNodeViolation(target.nodeName(), target.roleName())
+                : "The server at port=%d is %s, expected %s"
+                        .formatted(target.address().getPort(), identity, target.formatIdentity());
+        if (violation != null) {
+            throw new AdminException(HttpURLConnection.HTTP_UNAUTHORIZED, violation);
         }
     }
 

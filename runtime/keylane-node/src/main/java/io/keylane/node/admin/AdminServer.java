@@ -35,17 +35,21 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The admin API: one request per connection, each checked by {@link AdminAuthenticator}. It has its own socket thread, so it never
  * delays the main loop, and only an authenticated request occupies a handler thread.
  */
 public final class AdminServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
     private static final int MAX_BODY_BYTES = 64 << 10;
     private static final int MAX_CONCURRENT_REQUESTS = 64;
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -63,15 +67,19 @@ public final class AdminServer implements AutoCloseable {
             new DefaultThreadFactory("admin", true));
     private final int port;
 
-    /** Listens on {@code address}. Until {@link #markStarted}, it answers 503. */
+    /** Listens on the address of {@code node}, and answers as that node. Until {@link #markStarted}, it answers 503. */
     public AdminServer(
-            InetSocketAddress address,
+            AdminTarget node,
             ClusterCredentials credentials,
             @Nullable TlsContexts tls,
             Consumer<Throwable> failureHandler) {
         this(
-                address,
-                new AdminAuthenticator(credentials.listAdminKeys().get(0), credentials.getMonitorToken(), tls != null),
+                node.address(),
+                new AdminAuthenticator(
+                        node.formatIdentity(),
+                        credentials.listAdminKeys().get(0),
+                        credentials.getMonitorToken(),
+                        tls != null),
                 createTlsInitializer(credentials, tls),
                 channel -> tls != null ? BearerAccess.ALL : getOptionalTlsAccess(channel),
                 failureHandler);
@@ -81,7 +89,7 @@ public final class AdminServer implements AutoCloseable {
     public AdminServer(int port, String monitorToken, Consumer<Throwable> failureHandler) {
         this(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-                new AdminAuthenticator(ClusterAuthority.generateSecret(), monitorToken, false),
+                new AdminAuthenticator("tool", ClusterAuthority.generateSecret(), monitorToken, false),
                 channel -> {},
                 channel -> BearerAccess.MONITORING,
                 failureHandler);
@@ -133,11 +141,19 @@ public final class AdminServer implements AutoCloseable {
             return channel -> channel.pipeline().addLast(context.newHandler(channel.alloc()));
         }
         AtomicReference<@Nullable SslContext> loaded = new AtomicReference<>();
+        AtomicBoolean isFailureLogged = new AtomicBoolean();
         Supplier<SslContext> loader = () -> {
-            SslContext context = Objects.requireNonNullElseGet(
-                    loaded.get(), () -> credentials.loadTlsContexts().createOneWayServerContext());
-            loaded.set(context);
-            return context;
+            try {
+                SslContext context = Objects.requireNonNullElseGet(
+                        loaded.get(), () -> credentials.loadTlsContexts().createOneWayServerContext());
+                loaded.set(context);
+                return context;
+            } catch (StartupException failure) {
+                if (!isFailureLogged.getAndSet(true)) {
+                    LOG.warn("The admin port closes HTTPS connections: {}", failure.getMessage());
+                }
+                throw failure;
+            }
         };
         return channel -> channel.pipeline().addLast(new OptionalTlsHandler(loader));
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The client sends a nonce to {@link #CHALLENGE_PATH}. The node returns a challenge and its proof, which covers
- *       its socket address, so a listener on another port cannot relay it.
+ *       its role, name and socket address, so it cannot be relayed, or stand for another node.
  *   <li>The client signs its request with the challenge, which the node accepts once.
  *   <li>The node signs its response with the same challenge.
  * </ol>
@@ -25,6 +25,7 @@ final class AdminSigner {
     static final String CHALLENGE_PATH = "/challenge";
     static final String NONCE_HEADER = "Keylane-Nonce";
     static final String CHALLENGE_HEADER = "Keylane-Challenge";
+    static final String IDENTITY_HEADER = "Keylane-Node";
     static final String PROOF_HEADER = "Keylane-Proof";
 
     private static final String ALGORITHM = "HmacSHA256";
@@ -48,6 +49,10 @@ final class AdminSigner {
         return HexFormat.of().formatHex(nonce);
     }
 
+    static String formatIdentity(String roleName, String nodeName) {
+        return roleName + "/" + nodeName;
+    }
+
     /** Compares in constant time. */
     static boolean isSameSecret(String expected, @Nullable String actual) {
         return actual != null
@@ -56,11 +61,11 @@ final class AdminSigner {
     }
 
     /** {@code address} is null under TLS, which authenticates the node even behind a forwarded port. */
-    String signChallenge(String nonce, String challenge, @Nullable InetSocketAddress address) {
+    String signChallenge(String nonce, String challenge, String identity, @Nullable InetSocketAddress address) {
         String location = address == null
                 ? ""
                 : HexFormat.of().formatHex(address.getAddress().getAddress()) + address.getPort();
-        return signFields("challenge", nonce, challenge, location);
+        return signFields("challenge", nonce, challenge, identity, location);
     }
 
     String signRequest(String challenge, String method, String uri) {

@@ -92,7 +92,10 @@ public final class ConfigurationFile implements Configuration {
         Setting<?> setting = knownSettings.get(assignment.name());
         if (setting == null) {
             throw new StartupException("%s: unknown setting %s; the nearest valid name is %s"
-                    .formatted(assignment.origin(), assignment.name(), findNearestName(assignment.name())));
+                    .formatted(
+                            assignment.origin(),
+                            SettingAssignment.maskName(assignment.name()),
+                            findNearestName(assignment.name())));
         }
         parseValue(setting, assignment);
         assignments.put(assignment.name(), assignment);
@@ -114,6 +117,11 @@ public final class ConfigurationFile implements Configuration {
             T value = setting.parser().apply(assignment.text());
             return value instanceof Path path ? (T) assignment.baseDirectory().resolve(path) : value;
         } catch (IllegalArgumentException exception) {
+            if (setting.isSecret()) {
+                // The parser's exception may have a cause that quotes the value.
+                throw new StartupException(
+                        "%s: invalid %s: %s".formatted(assignment.origin(), setting.name(), exception.getMessage()));
+            }
             throw new StartupException(
                     "%s: invalid %s=%s: %s"
                             .formatted(assignment.origin(), setting.name(), assignment.text(), exception.getMessage()),

@@ -20,12 +20,19 @@ import java.util.regex.Pattern;
  */
 record SettingAssignment(String name, String text, String origin, Path baseDirectory) {
     private static final int MAX_FILE_BYTES = 1 << 20;
+    private static final Pattern NAME = Pattern.compile("[\\p{L}\\d._-]*");
     private static final Pattern COMMENT = Pattern.compile("[ \\t\\f]*[#!].*", Pattern.DOTALL);
+
+    /** Hides a text that is no name. It may be part of a secret value that lacks its separator or line continuation. */
+    static String maskName(String text) {
+        return NAME.matcher(text).matches() ? text : "(not shown)";
+    }
 
     static SettingAssignment parseOverride(String override) {
         int separatorIndex = override.indexOf('=');
         if (separatorIndex < 0) {
-            throw new StartupException("Command line: expected NAME=VALUE, but found '%s'".formatted(override));
+            throw new StartupException(
+                    "Command line: expected NAME=VALUE, but found '%s'".formatted(maskName(override)));
         }
         return new SettingAssignment(
                 override.substring(0, separatorIndex).strip(),

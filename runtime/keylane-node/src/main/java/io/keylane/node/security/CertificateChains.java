@@ -11,6 +11,7 @@ import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks at a node's start what its peers would check in each TLS handshake, where the cause of a refusal is hard to see. */
 final class CertificateChains {
     private static final List<String> SERVER_AND_CLIENT_USAGES = List.of("1.3.6.1.5.5.7.3.1", "1.3.6.1.5.5.7.3.2");
+    private static final List<Integer> CURVE_BIT_COUNTS = List.of(256, 384);
     private static final String ANY_USAGE = "2.5.29.37.0";
 
     private CertificateChains() {}
@@ -45,6 +47,12 @@ final class CertificateChains {
         if (usages != null && !usages.contains(ANY_USAGE) && !usages.containsAll(SERVER_AND_CLIENT_USAGES)) {
             throw new StartupException(
                     "The extended key usage of %s must have both serverAuth and clientAuth".formatted(file));
+        }
+        // BoringSSL verifies no handshake signature on another curve.
+        if (chain.get(0).getPublicKey() instanceof ECPublicKey key
+                && !CURVE_BIT_COUNTS.contains(key.getParams().getOrder().bitLength())) {
+            throw new StartupException("%s has an EC key of %d bits, expected the curve P-256 or P-384, or an RSA key"
+                    .formatted(file, key.getParams().getOrder().bitLength()));
         }
         checkValidity(file, chain.get(0));
         try {

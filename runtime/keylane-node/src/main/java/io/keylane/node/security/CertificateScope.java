@@ -27,6 +27,14 @@ public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
     private static final String ROLE_PREFIX = "urn:keylane:role:";
     private static final String NODE_PREFIX = "urn:keylane:node:";
 
+    /** A coordinator has the admin token, with which it verifies requests, so that role includes {@code admin}. */
+    public CertificateScope {
+        if (roles.contains(Role.COORDINATOR)) {
+            roles = EnumSet.copyOf(roles);
+            roles.add(Role.ADMIN);
+        }
+    }
+
     public static CertificateScope fromCertificate(X509Certificate certificate) throws CertificateParsingException {
         List<String> roleNames = listUriSuffixes(certificate, ROLE_PREFIX);
         Set<Role> roles = EnumSet.allOf(Role.class);
@@ -43,6 +51,16 @@ public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
         return isTool || nodeNames.isEmpty() || nodeNames.contains(nodeName)
                 ? null
                 : "The certificate of '%s' was issued only for the nodes %s".formatted(nodeName, nodeNames);
+    }
+
+    /** Like {@link #findViolation}. A {@code roleName} that is no {@link Role} is not checked. */
+    public @Nullable String findNodeViolation(String nodeName, String roleName) {
+        return findViolation(
+                nodeName,
+                Stream.of(Role.values())
+                        .filter(role -> role.toString().equals(roleName))
+                        .findFirst()
+                        .orElse(null));
     }
 
     public boolean permitsMessage(Message message) {

@@ -49,6 +49,10 @@ public final class ClusterCredentials {
         clusterId = readTokens(directory.resolve(CLUSTER_ID_FILE), 1).get(0);
         Path adminFile = directory.resolve(ADMIN_TOKEN_FILE);
         adminTokens = Files.notExists(adminFile) ? List.of() : readTokens(checkPrivate(adminFile), MAX_SECRET_COUNT);
+        // Without cluster.tls, the key is loaded only for the first HTTPS connection.
+        if (Files.exists(directory.resolve(NODE_KEY_FILE))) {
+            checkPrivate(directory.resolve(NODE_KEY_FILE));
+        }
         monitorToken = readTokens(checkPrivate(directory.resolve(MONITOR_TOKEN_FILE)), 1)
                 .get(0);
         for (String secret : readTokens(checkPrivate(directory.resolve(CLUSTER_SECRET_FILE)), MAX_SECRET_COUNT)) {
@@ -85,6 +89,11 @@ public final class ClusterCredentials {
         return Stream.concat(adminTokens.stream(), proofMacs.stream().map(mac -> HexFormat.of()
                         .formatHex(mac.doFinal("admin key".getBytes(StandardCharsets.US_ASCII)))))
                 .toList();
+    }
+
+    /** Returns the first elements of {@link #listAdminKeys}, which no worker or storage node can derive. */
+    public List<String> listAdminTokens() {
+        return adminTokens;
     }
 
     /** Returns the bearer token that reads only health and metrics. */

@@ -37,8 +37,8 @@ class AdminAuthenticationTest {
         securityDirectory = directory.resolve("security");
         ClusterAuthority.createCluster(securityDirectory);
         credentials = ClusterCredentials.load(securityDirectory);
-        authenticator =
-                new AdminAuthenticator(credentials.listAdminKeys().get(0), credentials.getMonitorToken(), false);
+        authenticator = new AdminAuthenticator(
+                "storage/storage-0", credentials.listAdminKeys().get(0), credentials.getMonitorToken(), false);
         mockServer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         mockServer.start();
     }
@@ -73,7 +73,9 @@ class AdminAuthenticationTest {
             exchange.sendResponseHeaders(200, -1);
             exchange.close();
         });
-        AdminClient.create(securityDirectory, false).sendRequest("POST", mockServer.getAddress(), "/stop", Map.of());
+        AdminClient.create(securityDirectory, false)
+                .sendRequest(
+                        "POST", new AdminTarget("storage", "storage-0", mockServer.getAddress()), "/stop", Map.of());
     }
 
     @Test

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminClient;
 import io.keylane.node.admin.AdminServer;
+import io.keylane.node.admin.AdminTarget;
 import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
+import io.keylane.protocol.message.Role;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Set;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -77,14 +80,9 @@ class CompanyCertificateTest extends TransportFixture {
         TestNode server = startNode("server", 0, company, company.loadTlsContexts());
         startNode("client", 0, company, company.loadTlsContexts()).sendCall(server, 1);
         assertThat(takeNext(server.callIds)).isEqualTo(1);
-        try (var admin = new AdminServer(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                company,
-                company.loadTlsContexts(),
-                failure -> {})) {
+        try (var admin = new AdminServer(createTarget(0), company, company.loadTlsContexts(), failure -> {})) {
             admin.markStarted();
-            assertThat(AdminClient.create(target, true)
-                            .isHealthy(new InetSocketAddress(InetAddress.getLoopbackAddress(), admin.getPort())))
+            assertThat(AdminClient.create(target, true).isHealthy(createTarget(admin.getPort())))
                     .isTrue();
         }
     }
@@ -107,6 +105,22 @@ class CompanyCertificateTest extends TransportFixture {
                 formatPem(webServer.keys().getPrivate()), webServer.certificate(), "both serverAuth and clientAuth");
     }
 
+    @Test
+    void refusesCurveThatPeersCannotVerify() throws Exception {
+        Identity node = issueCertificate("node", "P-521", root, 30);
+        assertRefused(formatPem(node.keys().getPrivate()), node.certificate(), "P-256 or P-384");
+    }
+
+    @Test
+    void grantsAdminRoleToCoordinator() {
+        assertThat(new CertificateScope(Set.of(Role.COORDINATOR), List.of()).findViolation("tool-1", Role.ADMIN))
+                .isNull();
+    }
+
+    private static AdminTarget createTarget(int port) {
+        return new AdminTarget("storage", "node", new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    }
+
     private void assertRefused(String key, String certificates, String expectedMessage) throws IOException {
         Files.writeString(target.resolve("node.key"), key);
         Files.writeString(target.resolve("node.crt"), certificates);
@@ -119,8 +133,9 @@ class CompanyCertificateTest extends TransportFixture {
     private static Identity issueCertificate(
             String name, String algorithm, Identity issuer, int validDayCount, KeyPurposeId... usages)
             throws Exception {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm, new BouncyCastleProvider());
-        generator.initialize(algorithm.equals("RSA") ? 2048 : 384);
+        KeyPairGenerator generator =
+                KeyPairGenerator.getInstance(algorithm.equals("RSA") ? "RSA" : "EC", new BouncyCastleProvider());
+        generator.initialize(algorithm.equals("RSA") ? 2048 : algorithm.equals("P-521") ? 521 : 384);
         KeyPair keys = generator.generateKeyPair();
         var builder = new JcaX509v3CertificateBuilder(
                 new X500Name("CN=" + (issuer == null ? name : issuer.name())),

@@ -121,14 +121,14 @@ public final class SystemUnderTest {
     public void setPartition(String nodeName, List<String> dropTo, List<String> dropFrom) {
         client.callNode(
                 "POST",
-                findNode(nodeName).toAdminAddress(),
+                findNode(nodeName).toAdminTarget(),
                 "/faults/network",
                 Map.of("drop-to", String.join(",", dropTo), "drop-from", String.join(",", dropFrom)));
     }
 
     /** Returns the sum of the node's series of {@code metricName}. */
     public double sumMetric(String nodeName, String metricName) {
-        return client.callNode("GET", findNode(nodeName).toAdminAddress(), "/metrics", Map.of())
+        return client.callNode("GET", findNode(nodeName).toAdminTarget(), "/metrics", Map.of())
                 .lines()
                 .filter(line -> line.startsWith(metricName + " ") || line.startsWith(metricName + "{"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))

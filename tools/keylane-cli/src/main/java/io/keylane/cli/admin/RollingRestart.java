@@ -11,8 +11,8 @@ import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminTarget;
 import io.keylane.protocol.NodeEndpoint;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -101,11 +101,7 @@ public final class RollingRestart {
     private @Nullable String findWaitReason() {
         try {
             for (NodeEndpoint coordinator : access.adminEndpoints()) {
-                client.callNode(
-                        "GET",
-                        InetSocketAddress.createUnresolved(coordinator.host(), coordinator.port()),
-                        "/ready",
-                        Map.of());
+                client.callNode("GET", AdminTarget.forCoordinator(coordinator), "/ready", Map.of());
             }
             ClusterResponse cluster = client.describeCluster();
             for (String name : storageNodes) {

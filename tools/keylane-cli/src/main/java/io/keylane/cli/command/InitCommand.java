@@ -16,7 +16,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -53,10 +52,10 @@ public final class InitCommand implements Callable<Integer> {
 
         @Option(
                 names = "--role",
+                required = true,
                 split = ",",
                 paramLabel = "ROLE",
-                description =
-                        "What the machine may run: coordinator, storage, worker or admin (commands). Default: all.")
+                description = "What the machine may run: coordinator, storage, worker or admin (commands).")
         List<Role> roles = new ArrayList<>();
 
         @Option(
@@ -67,14 +66,9 @@ public final class InitCommand implements Callable<Integer> {
         List<String> nodeNames = new ArrayList<>();
 
         CertificateScope createScope() {
-            Set<Role> grantedRoles = roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles);
-            if (grantedRoles.contains(Role.COORDINATOR)) {
-                // A coordinator verifies admin requests with the admin token.
-                grantedRoles.add(Role.ADMIN);
-            }
             try {
                 return new CertificateScope(
-                        grantedRoles,
+                        EnumSet.copyOf(roles),
                         nodeNames.stream().map(SettingParsers::parseName).toList());
             } catch (IllegalArgumentException exception) {
                 throw new StartupException(

@@ -174,7 +174,7 @@ public final class LocalCluster {
         List<String> failures = new ArrayList<>();
         for (LocalNode node : nodes) {
             try {
-                client.callNode("POST", node.toAdminAddress(), "/latency", Map.of("spec", latency));
+                client.callNode("POST", node.toAdminTarget(), "/latency", Map.of("spec", latency));
             } catch (ClusterUnavailableException exception) {
                 if (node.toProcess().isAlive()) {
                     failures.add(node.name() + ": " + exception.getMessage());

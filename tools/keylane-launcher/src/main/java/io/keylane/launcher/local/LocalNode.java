@@ -4,6 +4,7 @@ import io.keylane.launcher.process.LoopbackPorts;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminTarget;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +31,10 @@ public record LocalNode(
 
     public InetSocketAddress toAdminAddress() {
         return InetSocketAddress.createUnresolved(HOST, getAdminPort());
+    }
+
+    public AdminTarget toAdminTarget() {
+        return new AdminTarget(role.toString(), name, toAdminAddress());
     }
 
     public ProcessIdentity toProcess() {

@@ -78,7 +78,7 @@ final class StartupMonitor {
     }
 
     private boolean areNodesHealthy() {
-        return nodes.stream().allMatch(node -> client.isHealthy(node.toAdminAddress()));
+        return nodes.stream().allMatch(node -> client.isHealthy(node.toAdminTarget()));
     }
 
     /** A job that finished before this start stays FINISHED while the new workers have yet to check its input. */

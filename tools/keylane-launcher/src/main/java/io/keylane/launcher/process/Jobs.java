@@ -5,6 +5,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.node.StartupException;
 import io.keylane.worker.JobCode;
 import io.keylane.worker.JobFinder;
+import io.keylane.worker.WorkerConfiguration;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,7 +41,12 @@ public final class Jobs {
 
     /** Builds the graph of a job from the resolved {@code classPath}, or else from the distribution's {@code jobs/}. */
     public static JobGraph buildGraph(String jobName, List<String> arguments, List<String> classPath) {
-        return applyToJob(jobName, classPath, job -> JobGraph.buildGraph(job, arguments));
+        try {
+            return applyToJob(jobName, classPath, job -> JobGraph.buildGraph(job, arguments));
+        } catch (IllegalArgumentException exception) {
+            String message = WorkerConfiguration.maskCredentials(String.valueOf(exception.getMessage()), arguments);
+            throw new StartupException("Job '%s': %s".formatted(jobName, message), exception);
+        }
     }
 
     /** Refuses a {@code classPath} that lacks the job, with which the version in {@code jobs/} would run. */
@@ -73,8 +79,6 @@ public final class Jobs {
         thread.setContextClassLoader(createClassLoader(classPath));
         try {
             return function.apply(JobFinder.findJob(jobName));
-        } catch (IllegalArgumentException exception) {
-            throw new StartupException("Job '%s': %s".formatted(jobName, exception.getMessage()), exception);
         } catch (LinkageError error) {
             throw new StartupException("Cannot load job '%s': %s".formatted(jobName, error), error);
         } finally {
