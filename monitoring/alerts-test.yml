@@ -43,3 +43,14 @@ tests:
           - {labels: '{alertname="KeylaneCorruption"}', value: 1}
           - {labels: '{alertname="KeylaneReplicasDiffer"}', value: 1}
           - {labels: '{alertname="KeylaneSourceLag"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'keylane_job_watermark_seconds{job_name="new"}', values: NaN+0x30}
+      - {series: 'keylane_job_findings{job_name="new",cause="WATERMARK_STUCK"}', values: 1x30}
+      - {series: 'keylane_job_findings{job_name="early",cause="WATERMARK_IN_FUTURE"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing",alertname=~"KeylaneWatermark.*"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="KeylaneWatermarkStuck",job_name="new"}', value: 1}
+          - {labels: '{alertname="KeylaneWatermarkInFuture",job_name="early"}', value: 1}

@@ -98,13 +98,24 @@ groups:
           summary: "A key throttles {{ $labels.job_name }}"
           runbook: docs/operations/runbook.md#the-job-is-slow
       - alert: KeylaneWatermarkStuck
-        expr: delta(keylane_job_watermark_seconds[10m]) == 0
+        # Before the first watermark, the gauge is NaN.
+        expr: >-
+          delta(keylane_job_watermark_seconds[10m]) == 0
+          or ignoring (cause) keylane_job_findings{cause="WATERMARK_STUCK"} > 0
         for: 10m
         labels:
           severity: warning
         annotations:
           summary: "Timers of {{ $labels.job_name }} do not fire"
           runbook: docs/operations/runbook.md#the-watermark-is-stuck
+      - alert: KeylaneWatermarkInFuture
+        expr: keylane_job_findings{cause="WATERMARK_IN_FUTURE"} > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "State of {{ $labels.job_name }} expires too early"
+          runbook: docs/operations/runbook.md#a-wrong-watermark
       - alert: KeylaneUnderReplicated
         expr: keylane_job_under_replicated_shards > 0
         for: 10m

@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,15 +94,20 @@ public final class CoordinatorRole implements NodeRole {
                 .register(context.getMeterRegistry());
         var jobMeters = new JobMeters(context.getMeterRegistry(), environment::getEpochMillis);
         environment.getMainLoop().execute(() -> updateJobMeters(environment, coordinator, jobMeters));
-        context.addReadinessCheck(() -> log.isDiskStalled()
-                ? "The disk has not synced the coordinator log"
-                : log.isVerified()
-                        ? null
-                        : "Coordinator '%s' has not caught up with both others"
-                                .formatted(environment.getEndpoint().name()));
+        context.addReadinessCheck(
+                () -> findUnreadyReason(environment.getEndpoint().name(), log));
         new AdminRoutes(context, coordinator, log).addRoutes();
         log.open();
         return log;
+    }
+
+    private static @Nullable String findUnreadyReason(String name, RatisLog log) {
+        if (log.isDiskStalled()) {
+            return "The disk has not synced the coordinator log";
+        } else if (!log.isVerified()) {
+            return "Coordinator '%s' has not caught up with both others".formatted(name);
+        }
+        return log.hasPeerContact() ? null : "Coordinator '%s' hears no other coordinator".formatted(name);
     }
 
     private static void updateJobMeters(Environment environment, Coordinator coordinator, JobMeters meters) {

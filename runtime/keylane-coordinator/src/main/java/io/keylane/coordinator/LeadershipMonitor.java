@@ -84,7 +84,10 @@ final class LeadershipMonitor {
             lastMessageTicks.put(senderName, tick);
         } else if (message instanceof FollowerReport report) {
             followers.put(senderName, new Follower(report.reachableNodeCount(), tick));
-            followerHealth.handleReport(senderName, report.reachableNodes(), listReachableNodes(), tick);
+            List<String> expectedNodes = listNodesAndFollowers().stream()
+                    .filter(name -> !name.equals(senderName))
+                    .toList();
+            followerHealth.handleReport(senderName, report.reachableNodes(), expectedNodes, tick);
         } else if (message instanceof HealthReport report) {
             if (report.unreachableNodes().contains(environment.getEndpoint().name())) {
                 oneWayWorkers.add(senderName);
@@ -101,6 +104,12 @@ final class LeadershipMonitor {
                                 new CoordinatorStatus(environment.getEndpoint().name(), true, List.of())),
                         log.getPeerNames().stream().map(name -> followerHealth.describeFollower(name, tick)))
                 .sorted(Comparator.comparing(CoordinatorStatus::name))
+                .toList();
+    }
+
+    /** Followers report to each other too. If they cannot, they cannot replace the leader. */
+    private List<String> listNodesAndFollowers() {
+        return Stream.concat(listReachableNodes().stream(), followers.keySet().stream())
                 .toList();
     }
 
@@ -126,7 +135,7 @@ final class LeadershipMonitor {
             confirmedTickCount = 0;
             followerHealth.resetTimeouts(tick);
             retryDelayTicks = tick - retryTick > RETRY_RESET_TICKS ? FIRST_RETRY_TICKS : retryDelayTicks;
-            var report = new FollowerReport(reachableNodeCount, listReachableNodes());
+            var report = new FollowerReport(reachableNodeCount, listNodesAndFollowers());
             log.getPeerNames().forEach(name -> environment.getTransport().sendMessage(name, report));
         }
         scheduleTick();

@@ -115,6 +115,8 @@ public final class StorageNode implements MessageHandler {
         }
         if (!service.hasDirective()) {
             return "No leading coordinator has named the shards of this node";
+        } else if (!reports.hasRecentDirective()) {
+            return "The node hears no leading coordinator, so its shards may be stale";
         }
         boolean isCurrent = service.createJobReports().stream()
                 .allMatch(job -> job.placementVersion() > 0 && job.laggingShards().length == 0);

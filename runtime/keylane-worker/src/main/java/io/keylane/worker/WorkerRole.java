@@ -51,8 +51,9 @@ public final class WorkerRole implements NodeRole {
         EventLoop mainLoop = context.getEnvironment().getMainLoop();
         Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, settings), mainLoop)
                 .join();
-        context.addReadinessCheck(
-                () -> worker.isReady() ? null : "The worker is not admitted by a leading coordinator, or is leaving");
+        context.addReadinessCheck(() -> worker.isReady()
+                ? null
+                : "The worker is not admitted by a leading coordinator, does not hear it, or is leaving");
         return () -> CompletableFuture.completedFuture(worker)
                 .thenComposeAsync(Worker::leaveJob, mainLoop)
                 .thenRunAsync(worker::close, mainLoop)
@@ -111,7 +112,7 @@ public final class WorkerRole implements NodeRole {
                 job,
                 settings,
                 context.getMeterRegistry(),
-                reason -> context.exitWithError("The coordinators refused this worker: " + reason));
+                context::exitWithError);
         worker.start();
         return worker;
     }

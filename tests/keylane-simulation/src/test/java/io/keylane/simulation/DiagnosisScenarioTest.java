@@ -177,6 +177,17 @@ class DiagnosisScenarioTest extends Scenario {
     }
 
     @Test
+    void namesCutBetweenFollowers() {
+        List<String> followers = cluster.getCoordinators().stream()
+                .map(Host::getName)
+                .filter(name -> !name.equals(getStatus().leader()))
+                .toList();
+        cluster.getNetwork().partition(followers.subList(0, 1), followers.subList(1, 2));
+        runForSeconds(6);
+        assertCause(Cause.LINK_DOWN, followers.get(0), followers.get(1));
+    }
+
+    @Test
     void namesCutOfAllCoordinatorsWhileOutputFlows() {
         cluster.getNetwork()
                 .partition(cluster.getCoordinators().stream().map(Host::getName).toList(), STORAGE_NODES);

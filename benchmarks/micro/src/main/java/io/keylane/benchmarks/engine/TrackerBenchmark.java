@@ -13,6 +13,7 @@ import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.call.CallScheduler;
+import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
@@ -71,7 +72,7 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final CountFunction function = new CountFunction();
     private final FunctionServices services = new FunctionServices(
             new CollectionCache(cache, client, CheckpointId.INITIAL, 0),
-            new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false),
+            new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false, new CallSlots()),
             new TaskClock(System::currentTimeMillis),
             operatorWatermarks,
             new RecordCounter(System::currentTimeMillis),

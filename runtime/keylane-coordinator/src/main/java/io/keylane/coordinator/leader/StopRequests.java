@@ -3,9 +3,7 @@ package io.keylane.coordinator.leader;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.state.JobRecord;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The admin requests that wait for one job to stop. A stop continues until its requests are completed or cancelled. */
@@ -13,7 +11,7 @@ final class StopRequests {
     private final List<CompletableFuture<StopResponse>> requests = new ArrayList<>();
 
     /** Those of {@code requests} that an import has made. */
-    private final Set<CompletableFuture<StopResponse>> importRequests = new HashSet<>();
+    private final List<CompletableFuture<StopResponse>> importRequests = new ArrayList<>();
 
     void addRequest(CompletableFuture<StopResponse> request) {
         requests.add(request);
@@ -26,7 +24,7 @@ final class StopRequests {
 
     boolean isOnlyForImport() {
         importRequests.removeIf(CompletableFuture::isDone);
-        return hasRequest() && importRequests.containsAll(requests);
+        return hasRequest() && importRequests.size() == requests.size();
     }
 
     boolean hasRequest() {

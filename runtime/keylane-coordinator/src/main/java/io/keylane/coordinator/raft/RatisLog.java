@@ -5,6 +5,7 @@ import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.ReportSender;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -56,6 +57,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final ClientId clientId = ClientId.randomId();
     private @Nullable Listener listener;
     private long nextCallId;
+    private long lastMessageNanos;
     /** Non-null while the log is open. */
     private volatile @Nullable RaftServer server;
 
@@ -171,6 +173,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** Does not block. */
     public void handleMessage(String senderName, RaftMessage message) {
         if (peerNames.contains(senderName)) {
+            lastMessageNanos = environment.getMainLoop().getNanos();
             channel.handleMessage(senderName, message);
         }
     }
@@ -183,6 +186,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** Returns whether this coordinator has caught up since its start, so that its vote counts in a majority. */
     public boolean isVerified() {
         return guard.isVerified();
+    }
+
+    /** Returns whether a peer has sent anything lately. A leader and its followers do so with each heartbeat. */
+    public boolean hasPeerContact() {
+        return environment.getMainLoop().getNanos() - lastMessageNanos < ReportSender.CONTACT_TIMEOUT_NANOS;
     }
 
     /** Returns whether this coordinator has given up its leadership for a sync that has not returned. */

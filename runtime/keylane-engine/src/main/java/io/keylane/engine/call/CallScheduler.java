@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the external calls of one task, each within its timeout and its concurrency limit. The budget for pending
+ * Makes the external calls of one fragment of a task, each within its timeout and its concurrency limit. The budget for pending
  * records bounds the calls that wait.
  *
  * <p>Thread ownership: the task's loop. Each listener runs once, on that loop, and never within {@link #submitCall}.
@@ -36,9 +36,10 @@ public final class CallScheduler {
     }
 
     /** The calls of one name. */
-    private static final class CallQueue {
-        final Set<Call<?, ?>> runningCalls = new LinkedHashSet<>();
-        final ArrayDeque<Call<?, ?>> waitingCalls = new ArrayDeque<>();
+    static final class CallQueue {
+        final CallSlots.Slots slots;
+        private final Set<Call<?, ?>> runningCalls = new LinkedHashSet<>();
+        private final ArrayDeque<Call<?, ?>> waitingCalls = new ArrayDeque<>();
 
         /** An exponential moving average; 0 until the first call has ended. */
         double meanDurationNanos;
@@ -47,6 +48,10 @@ public final class CallScheduler {
         double recentRecordCount;
 
         double recentCallCount;
+
+        CallQueue(CallSlots.Slots slots) {
+            this.slots = slots;
+        }
 
         void recordDuration(long durationNanos) {
             double weight = meanDurationNanos == 0 ? 1 : DURATION_WEIGHT;
@@ -59,18 +64,20 @@ public final class CallScheduler {
         long computeRecordLimit(long drainTimeNanos) {
             double callsPerSlot = meanDurationNanos == 0 ? 2 : Math.max(2, drainTimeNanos / meanDurationNanos);
             double recordsPerCall = Math.max(1, recentRecordCount / Math.max(1, recentCallCount));
-            return (long) (runningCalls.size() * callsPerSlot * recordsPerCall);
+            return (long) (Math.max(1, runningCalls.size()) * callsPerSlot * recordsPerCall);
         }
     }
 
     private final EventLoop loop;
     private final boolean isEnabled;
+    private final CallSlots slots;
     private final Map<String, CallQueue> queuesByName = new TreeMap<>();
     private long runningCount;
     private long timeoutCount;
 
     /** Unless {@code isEnabled}, each call fails without being made. */
-    public CallScheduler(EventLoop loop, boolean isEnabled) {
+    public CallScheduler(EventLoop loop, boolean isEnabled, CallSlots slots) {
+        this.slots = slots;
         this.isEnabled = isEnabled;
         this.loop = loop;
     }
@@ -80,9 +87,10 @@ public final class CallScheduler {
             loop.execute(() -> listener.handleResult(null, new CancellationException("A warm-up makes no calls")));
             return;
         }
-        CallQueue queue = queuesByName.computeIfAbsent(declaration.name(), unused -> new CallQueue());
+        CallQueue queue = queuesByName.computeIfAbsent(declaration.name(), name -> new CallQueue(slots.getSlots(name)));
         queue.waitingCalls.addLast(new Call<>(queue, declaration, request, listener));
-        startWaitingCalls(queue);
+        queue.slots.waitingQueues.add(queue);
+        startWaitingCalls(queue.slots);
     }
 
     /**
@@ -114,16 +122,25 @@ public final class CallScheduler {
     public void close() {
         for (CallQueue queue : queuesByName.values()) {
             queue.runningCalls.forEach(Call::cancelCall);
+            queue.slots.runningCount -= queue.runningCalls.size();
+            queue.slots.waitingQueues.remove(queue);
             queue.runningCalls.clear();
             queue.waitingCalls.clear();
         }
     }
 
-    private void startWaitingCalls(CallQueue queue) {
-        while (!queue.waitingCalls.isEmpty()
-                && queue.runningCalls.size()
-                        < queue.waitingCalls.getFirst().declaration.maxConcurrency()) {
-            queue.waitingCalls.removeFirst().startCall();
+    private static void startWaitingCalls(CallSlots.Slots slots) {
+        while (!slots.waitingQueues.isEmpty()) {
+            CallQueue queue = slots.waitingQueues.iterator().next();
+            if (slots.runningCount >= queue.waitingCalls.getFirst().declaration.maxConcurrency()) {
+                return;
+            }
+            Call<?, ?> call = queue.waitingCalls.removeFirst();
+            slots.waitingQueues.remove(queue);
+            if (!queue.waitingCalls.isEmpty()) {
+                slots.waitingQueues.add(queue);
+            }
+            call.startCall();
         }
     }
 
@@ -150,6 +167,7 @@ public final class CallScheduler {
         @SuppressWarnings("FutureReturnValueIgnored") // The action only passes the result on.
         void startCall() {
             queue.runningCalls.add(this);
+            queue.slots.runningCount++;
             runningCount++;
             startNanos = loop.getNanos();
             timeout = loop.schedule(declaration.timeout().toNanos(), this::handleTimeout);
@@ -204,13 +222,14 @@ public final class CallScheduler {
 
         private void finishCall(@Nullable R response, @Nullable Throwable failure) {
             if (queue.runningCalls.remove(this)) {
+                queue.slots.runningCount--;
                 runningCount--;
                 queue.recordDuration(loop.getNanos() - startNanos);
                 Objects.requireNonNull(timeout).cancel();
                 boolean isWrapped = failure instanceof CompletionException && failure.getCause() != null;
                 listener.handleResult(
                         response, isWrapped ? Objects.requireNonNull(failure).getCause() : failure);
-                startWaitingCalls(queue);
+                startWaitingCalls(queue.slots);
             }
         }
     }

@@ -140,7 +140,7 @@ final class TaskComponents {
         }
         services = new FunctionServices(
                 new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4),
-                new CallScheduler(loop, !environment.isWarmUp()),
+                new CallScheduler(loop, !environment.isWarmUp(), environment.callSlots()),
                 clock,
                 watermarks,
                 counter,

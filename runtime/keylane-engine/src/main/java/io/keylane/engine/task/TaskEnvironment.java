@@ -1,6 +1,7 @@
 package io.keylane.engine.task;
 
 import io.keylane.engine.cache.RetainedCaches;
+import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.ReplayMarks;
 import java.util.function.LongSupplier;
@@ -17,4 +18,5 @@ public record TaskEnvironment(
         EffectBudget effectBudget,
         ReplayMarks replayMarks,
 
-        RetainedCaches caches) {}
+        RetainedCaches caches,
+        CallSlots callSlots) {}

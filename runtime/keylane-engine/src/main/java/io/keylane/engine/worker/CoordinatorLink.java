@@ -42,6 +42,10 @@ final class CoordinatorLink {
         isClosed = true;
     }
 
+    boolean hasRecentDirective() {
+        return heartbeats.hasRecentDirective();
+    }
+
     boolean hasLeader() {
         return leaderName != null;
     }

@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.task.TaskEnvironment;
@@ -146,7 +147,8 @@ final class TaskHandle {
                 context.isWarmUp(),
                 context.effectBudget(),
                 context.replayMarks(),
-                context.caches().get(slotIndex));
+                context.caches().get(slotIndex),
+                new CallSlots());
         var factory = new TaskFactory(
                 taskIndex,
                 assignment,

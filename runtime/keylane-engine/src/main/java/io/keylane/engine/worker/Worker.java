@@ -2,6 +2,7 @@ package io.keylane.engine.worker;
 
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
@@ -15,6 +16,7 @@ import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Worker implements MessageHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(45);
 
     private final WorkerContext context;
     private final Transport transport;
@@ -59,10 +63,14 @@ public final class Worker implements MessageHandler {
     private int lastAssignedAttempt;
     private int highestKnownAttempt;
     private int closingTaskCount;
+
+    /** Counted in heartbeats, so that a pause of the process does not count. */
+    private long closingNanos;
+
     private String loggedOutage = "";
     private boolean isClosed;
 
-    /** {@code onRefusal} receives the reason if the coordinators refuse the worker, which has then closed itself. */
+    /** {@code onRefusal} receives the reason if the worker is refused or blocked. It has then closed itself. */
     public Worker(
             Environment environment,
             List<NodeEndpoint> coordinators,
@@ -113,7 +121,10 @@ public final class Worker implements MessageHandler {
 
     /** Returns whether the leading coordinator has admitted this worker, and it is not leaving. */
     public boolean isReady() {
-        return link.hasLeader() && !isClosed && getPhase() != ControlMessage.WorkerPhase.LEAVING;
+        return link.hasLeader()
+                && link.hasRecentDirective()
+                && !isClosed
+                && getPhase() != ControlMessage.WorkerPhase.LEAVING;
     }
 
     /**
@@ -178,7 +189,7 @@ public final class Worker implements MessageHandler {
         } else if (message instanceof ControlMessage.RegistrationRefusal refusal
                 && refusal.incarnation() == registration.incarnation()) {
             close();
-            onRefusal.accept(refusal.reason());
+            onRefusal.accept("The coordinators refused this worker: " + refusal.reason());
         }
     }
 
@@ -196,6 +207,15 @@ public final class Worker implements MessageHandler {
     public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
         if (attempt != null) {
             attempt.router.handleSessionReset(nodeName, trafficClass);
+        }
+    }
+
+    /** The exchange repeats a frame only after a session reset, and would wait for this one for ever. */
+    @Override
+    public void handleMalformedMessage(String nodeName, TrafficClass trafficClass) {
+        if (attempt != null && trafficClass == TrafficClass.EXCHANGE) {
+            attempt.recordFailure(
+                    new Failure(false, "Cannot decode a message from '%s'".formatted(nodeName), "", -1, -1));
         }
     }
 
@@ -304,8 +324,20 @@ public final class Worker implements MessageHandler {
     }
 
     private void handleTaskClosed() {
+        closingNanos = 0;
         if (--closingTaskCount == 0 && attempt != null) {
             attempt.startTasks();
+        }
+    }
+
+    /** No thread can be ended from outside, and no later attempt starts before the tasks have closed. */
+    private void exitIfTaskIsBlocked() {
+        closingNanos += closingTaskCount > 0 ? context.settings().reportIntervalNanos() : 0;
+        if (closingNanos >= CLOSE_TIMEOUT.toNanos()) {
+            close();
+            onRefusal.accept(
+                    "A task has not ended within %d s after its attempt, because a function or connector does not return. Start the worker again"
+                            .formatted(CLOSE_TIMEOUT.toSeconds()));
         }
     }
 
@@ -323,6 +355,7 @@ public final class Worker implements MessageHandler {
         link.sendHeartbeat();
         telemetry.updateGauges();
         logOutage(context.job().describeOutage());
+        exitIfTaskIsBlocked();
     }
 
     private void logOutage(String outage) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.function.AsyncCall;
 import io.keylane.engine.call.CallScheduler;
+import io.keylane.engine.call.CallSlots;
 import io.keylane.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -53,7 +54,7 @@ class CallTimeoutTest {
 
     @BeforeEach
     void startCall() {
-        new CallScheduler(loop, true)
+        new CallScheduler(loop, true, new CallSlots())
                 .submitCall(
                         new AsyncCall<String, String>("model", request -> response, TIMEOUT, 1),
                         "request",

@@ -7,6 +7,7 @@ import io.keylane.api.function.CallFuture;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.engine.call.CallScheduler;
+import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import io.keylane.protocol.testing.SimulatedCluster;
 import java.time.Duration;
@@ -59,6 +60,24 @@ class TaskCallTest {
     }
 
     @Test
+    void sharesConcurrencyLimitAmongFragmentsInTurn() {
+        var simulation = new SimulatedCluster(1);
+        var slots = new CallSlots();
+        var loop = simulation.startNode("worker").getMainLoop();
+        for (String fragment : List.of("a", "b")) {
+            var scheduler = new CallScheduler(loop, true, slots);
+            IntStream.range(0, 4)
+                    .forEach(index -> scheduler.submitCall(call, fragment + index, (response, failure) -> {}));
+        }
+        assertThat(requests).containsExactly("a0", "a1");
+
+        List.of("a0", "a1").forEach(request -> responses.get(request).complete("scored"));
+        simulation.runFor(Duration.ofMillis(1));
+
+        assertThat(requests).containsExactly("a0", "a1", "a2", "b0");
+    }
+
+    @Test
     void limitsConcurrencyAndStartsTimeoutWithCall() {
         IntStream.range(0, 3).forEach(index -> scenario.sendEvent("key " + index, 0, "request " + index));
         runBriefly();
@@ -107,7 +126,7 @@ class TaskCallTest {
         SimulatedCluster simulation = new SimulatedCluster(1);
         List<Throwable> failures = new ArrayList<>();
 
-        new CallScheduler(simulation.startNode("worker").getMainLoop(), false)
+        new CallScheduler(simulation.startNode("worker").getMainLoop(), false, new CallSlots())
                 .submitCall(call, "request", (response, failure) -> failures.add(failure));
         simulation.runFor(Duration.ofSeconds(1));
 

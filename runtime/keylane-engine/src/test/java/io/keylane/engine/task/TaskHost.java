@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.JobGraph;
 import io.keylane.engine.cache.RetainedCaches;
+import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.ReplayMarks;
@@ -51,7 +52,8 @@ final class TaskHost {
                 false,
                 new EffectBudget(Long.MAX_VALUE, 1),
                 new ReplayMarks(),
-                new RetainedCaches());
+                new RetainedCaches(),
+                new CallSlots());
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
         for (ExchangeEnd end : exchangeEnds) {

@@ -35,6 +35,7 @@ class WorkerTest {
     private final List<String> refusals = new ArrayList<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<MeterRegistry> registries = new ArrayList<>();
+    private final List<Worker> workers = new ArrayList<>();
     private SimulatedCluster cluster;
     private ScriptedCoordinator coordinator;
 
@@ -94,6 +95,52 @@ class WorkerTest {
         assertOutput(100);
         assertThat(getReport(0).acknowledgments()).isEmpty();
         assertThat(getReport(1).publishedEpoch()).isEqualTo(2);
+    }
+
+    @Test
+    void exitsIfTaskDoesNotEndAfterItsAttempt() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        cluster.runFor(SETTLE_TIME);
+        nodes.get(0)
+                .setLoopDelay(
+                        name -> name.startsWith("task-") ? Duration.ofHours(1).toNanos() : 0);
+
+        coordinator.startAttempt(2);
+        cluster.runFor(Duration.ofSeconds(40));
+        assertThat(refusals).isEmpty();
+
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(refusals).singleElement().asString().contains("A task has not ended");
+    }
+
+    @Test
+    void failsAttemptThatHasLostFrame() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        cluster.runFor(SETTLE_TIME);
+
+        workers.get(0).handleMalformedMessage("worker-1", TrafficClass.EXCHANGE);
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(getReport(0).failure().message()).contains("Cannot decode", "worker-1");
+        assertThat(getReport(0).failure().isFatal()).isFalse();
+    }
+
+    @Test
+    void isNotReadyWhileCutOff() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(workers.get(0).isReady()).isTrue();
+
+        cluster.getNetwork().isolateNode("worker-0");
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(workers.get(0).isReady()).isFalse();
+
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(SETTLE_TIME);
+        assertThat(workers.get(0).isReady()).isTrue();
     }
 
     @Test
@@ -219,7 +266,7 @@ class WorkerTest {
         coordinator.sendMessage("worker-0", new ControlMessage.RegistrationRefusal(incarnation + 1, "old process"));
         coordinator.sendMessage("worker-0", new ControlMessage.RegistrationRefusal(incarnation, "other format"));
         cluster.runFor(SETTLE_TIME);
-        assertThat(refusals).containsExactly("other format");
+        assertThat(refusals).containsExactly("The coordinators refused this worker: other format");
         assertThat(job.openReaderCount).isZero();
     }
 
@@ -290,14 +337,14 @@ class WorkerTest {
         for (int workerIndex = 0; workerIndex < 2; workerIndex++) {
             nodes.add(cluster.startNode("worker-" + workerIndex));
             registries.add(new SimpleMeterRegistry());
-            new Worker(
-                            nodes.get(workerIndex),
-                            List.of(SimulatedNode.createEndpoint("coordinator")),
-                            PreparedJob.prepareJob(job, List.of(), 2),
-                            settings,
-                            registries.get(workerIndex),
-                            refusals::add)
-                    .start();
+            workers.add(new Worker(
+                    nodes.get(workerIndex),
+                    List.of(SimulatedNode.createEndpoint("coordinator")),
+                    PreparedJob.prepareJob(job, List.of(), 2),
+                    settings,
+                    registries.get(workerIndex),
+                    refusals::add));
+            workers.get(workerIndex).start();
         }
         cluster.runUntil(() -> coordinator.reports.size() == 2, SETTLE_TIME);
     }

@@ -1,5 +1,6 @@
 package io.keylane.protocol.channel;
 
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.TrafficClass;
@@ -335,7 +336,12 @@ final class Channel {
                 sendAcknowledgment(activeLink);
             }
             context.counters.receivedMessageCount().increment();
-            context.callHandler(handler -> handler.handleMessage(peer.getName(), decoder.get()));
+            try {
+                context.callHandler(handler -> handler.handleMessage(peer.getName(), decoder.get()));
+            } catch (MalformedBytesException exception) {
+                context.callHandler(handler -> handler.handleMalformedMessage(peer.getName(), trafficClass));
+                throw exception;
+            }
         }
 
         @Override

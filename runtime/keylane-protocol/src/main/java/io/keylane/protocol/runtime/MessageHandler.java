@@ -8,6 +8,9 @@ public interface MessageHandler {
     /** A {@link MalformedBytesException} from this method closes the connection of the message and nothing else. */
     void handleMessage(String senderName, Message message);
 
+    /** A message of the node is lost, and is not sent again, because this process could not decode or accept it. */
+    default void handleMalformedMessage(String nodeName, TrafficClass trafficClass) {}
+
     /** A hint that a connection to the node was closed or refused, as when its process has ended. */
     default void handleDisconnect(String nodeName) {}
 

@@ -14,19 +14,30 @@ import java.util.concurrent.TimeUnit;
 public final class ReportSender {
     private static final long FOLLOWER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** Longer than an election, so that a change of leader makes no node unready. */
+    public static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final Environment environment;
     private final List<NodeEndpoint> coordinators;
     private final Map<String, Long> directiveNanosByLeader = new TreeMap<>();
     private long broadcastNanos;
+    private long lastDirectiveNanos;
 
     public ReportSender(Environment environment, List<NodeEndpoint> coordinators) {
         this.environment = environment;
         this.coordinators = coordinators;
         this.broadcastNanos = environment.getMainLoop().getNanos();
+        this.lastDirectiveNanos = broadcastNanos - CONTACT_TIMEOUT_NANOS;
     }
 
     public void recordDirective(String senderName) {
-        directiveNanosByLeader.put(senderName, environment.getMainLoop().getNanos());
+        lastDirectiveNanos = environment.getMainLoop().getNanos();
+        directiveNanosByLeader.put(senderName, lastDirectiveNanos);
+    }
+
+    /** The leader answers each report with a directive. */
+    public boolean hasRecentDirective() {
+        return environment.getMainLoop().getNanos() - lastDirectiveNanos < CONTACT_TIMEOUT_NANOS;
     }
 
     public void sendReport(Message report) {
