@@ -76,7 +76,7 @@ public final class StorageRole implements NodeRole {
     public static final Setting<Boolean> COPY_RUNS = new Setting<>(
             "storage.copy-runs",
             "true",
-            "Whether one replica flushes and merges, and the others copy its files; false saves network traffic instead of CPU time.",
+            "Whether one replica flushes and merges, and the others copy its files and compare them with their own entries; false saves that network traffic.",
             SettingParsers::parseBoolean);
 
     private static final long STOP_TIMEOUT_SECONDS = 60;
