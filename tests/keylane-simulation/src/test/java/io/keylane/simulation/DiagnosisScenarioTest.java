@@ -220,8 +220,4 @@ class DiagnosisScenarioTest extends Scenario {
     private void runForSeconds(int seconds) {
         runWithInput(Duration.ofSeconds(seconds));
     }
-
-    private StatusResponse getStatus() {
-        return cluster.findLeader().orElseThrow().getStatus();
-    }
 }

@@ -2,6 +2,7 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.testing.SimulatedCluster;
@@ -82,5 +83,9 @@ abstract class Scenario {
             cluster.appendRecords(3);
             cluster.checkMemory();
         } while (!cluster.getSimulation().tryRunUntil(condition, INPUT_INTERVAL));
+    }
+
+    final StatusResponse getStatus() {
+        return cluster.findLeader().orElseThrow().getStatus();
     }
 }

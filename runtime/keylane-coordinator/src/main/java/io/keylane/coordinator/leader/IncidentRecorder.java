@@ -4,16 +4,16 @@ import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.state.Change.RecordIncident;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the incidents of one job that need no new attempt, until they are committed. */
 final class IncidentRecorder {
     private final LeaderContext context;
     private final Queue<Incident> pendingIncidents = new ArrayDeque<>();
-    private final Set<String> availableNodes = new HashSet<>();
+    private final Map<String, Boolean> availabilityByNode = new HashMap<>();
 
     /** The last outage of a connector for all workers, until the output has resumed. */
     private @Nullable Incident outage;
@@ -37,12 +37,12 @@ final class IncidentRecorder {
             return;
         }
         for (var node : status.storageNodes()) {
-            if (updateAvailability(node.name(), node.describeFailure().isEmpty()) && node.shardCount() > 0) {
+            if (updateAvailability(status, node.name(), node.describeFailure().isEmpty()) && node.shardCount() > 0) {
                 addIncident(node.name(), Incident.Cause.STORAGE_LOST, node.describeFailure());
             }
         }
         for (var node : status.coordinators()) {
-            if (updateAvailability(node.name(), node.isAlive())) {
+            if (updateAvailability(status, node.name(), node.isAlive())) {
                 addIncident(
                         node.name(),
                         Incident.Cause.COORDINATOR_LOST,
@@ -82,12 +82,17 @@ final class IncidentRecorder {
         pendingIncidents.remove(change.incident());
     }
 
-    /** Returns whether the node was available and is not any more. */
-    private boolean updateAvailability(String nodeName, boolean isAvailable) {
-        if (isAvailable) {
-            availableNodes.add(nodeName);
+    /** Returns whether the node was available and is not any more. Before the first call, it was unless its last incident is its loss. */
+    private boolean updateAvailability(StatusResponse status, String nodeName, boolean isAvailable) {
+        Boolean wasAvailable = availabilityByNode.put(nodeName, isAvailable);
+        if (isAvailable || wasAvailable != null) {
+            return !isAvailable && Boolean.TRUE.equals(wasAvailable);
         }
-        return !isAvailable && availableNodes.remove(nodeName);
+        return status.incidents().stream()
+                .filter(incident -> incident.node().equals(nodeName))
+                .reduce((earlier, later) -> later)
+                .map(last -> last.cause() == Incident.Cause.LEADER_CHANGED)
+                .orElse(true);
     }
 
     private void addIncident(String nodeName, Incident.Cause cause, String description) {

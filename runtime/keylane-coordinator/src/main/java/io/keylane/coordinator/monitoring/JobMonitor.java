@@ -115,7 +115,12 @@ public final class JobMonitor {
                 combineMeasurements(),
                 listKeys(job, showsKeys),
                 computeOutputAgeMillis(job),
-                taskLoads.listBusiestTasks(job.attempt(), MAX_TASK_COUNT));
+                taskLoads.listBusiestTasks(
+                        job.attempt(),
+                        name -> baseStatus.workers().stream()
+                                .anyMatch(worker ->
+                                        worker.isAlive() && worker.name().equals(name)),
+                        MAX_TASK_COUNT));
         long nowMillis = environment.getEpochMillis();
         ProgressDiagnosis progress = createProgressDiagnosis(status);
         var findings = new Findings();

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The load of each task between the two latest reports of its worker. */
 final class TaskLoads {
@@ -26,11 +27,12 @@ final class TaskLoads {
                         report));
     }
 
-    List<TaskStatus> listBusiestTasks(Attempt attempt, int limit) {
+    List<TaskStatus> listBusiestTasks(Attempt attempt, Predicate<String> isWorkerAlive, int limit) {
         List<TaskStatus> tasks = new ArrayList<>();
         for (AssignedWorker worker : attempt.workers()) {
             Period period = periodsByWorker.get(worker.endpoint().name());
             if (period != null
+                    && isWorkerAlive.test(worker.endpoint().name())
                     && period.end().attempt() == attempt.number()
                     && period.end().nanos() - period.start().nanos() > 0) {
                 addTasks(worker, period, attempt.keyGroupOwners(), tasks);

@@ -1,9 +1,11 @@
 package io.keylane.coordinator.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,5 +34,17 @@ final class WorkerSpeedsTest {
                 Map.of("worker", new ProcessorSample(pausedFraction, usedCores, waitingThreads, 4), "peer", peer));
         assertThat(speeds.findSymptom("worker") != null).as(situation).isEqualTo(isSlow);
         assertThat(speeds.findSymptom("peer")).isNull();
+    }
+
+    /** Expected to fail: only a worker below 40% of the median speed counts as slow, however far the job falls behind. */
+    @Test
+    void failsToFindSaturatedWorkerAtHalfSpeed() {
+        var speeds = new WorkerSpeeds(
+                Map.of("worker", new ProcessorSample(0, 2, 2, 4), "peer", new ProcessorSample(0, 3, 0, 4)));
+
+        Symptom symptom = speeds.findSymptom("worker");
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(symptom).isNotNull());
     }
 }
