@@ -11,3 +11,5 @@
 **Test.** `AddedPartitionTest.emitsNoRecordThatIsNewerThanUnreadPartition`.
 
 **Cost.** See the design.
+
+**Expected failure.** `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource` with `isPartitionAdded=true`. The partition count ages like an end offset; see [core-1](bug-core-1-idle-partition-outage.md).

@@ -11,3 +11,5 @@
 **Test.** `ReplicatedTopicTest.reportsPartitionWithoutLeaderAndKeepsItFromIdleness`.
 
 **Cost.** See [core-1](bug-core-1-idle-partition-outage.md).
+
+**Expected failure.** `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource`; see [core-1](bug-core-1-idle-partition-outage.md).

@@ -13,3 +13,5 @@ What remains: the watermark can pass an idle partition for that time, and for th
 **Test.** `IdleSourceTest.holdsWatermarkWhileEndOffsetOfIdlePartitionIsOutdated`, `KafkaSourceTest.continuesAfterBrokerRestart`.
 
 **Cost.** Leaders of busy partitions are confirmed too: up to 5 more requests per second, worker and broker. Idleness is checked every 100 ms.
+
+**Expected failure.** `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource`. Any confirmation is older than its use, and a record can be acknowledged in between. A shorter validity narrows that interval, and only a confirmation that is requested after each watermark removes it. That protocol was not built.

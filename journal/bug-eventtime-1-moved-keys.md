@@ -50,3 +50,5 @@ after one with new metadata. These cases remain:
 **Cost.** From an addition until the job has read 5.5 minutes beyond it, the source has the throughput of one task. A faster input lags, and the headline rate would lag by tens of minutes or more; that is an estimate.
 A new attempt in that time starts the 5.5 minutes again, and load is not rebalanced. An open transaction or an unreachable partition stops the whole source. There are two handovers instead of one.
 At all times, each worker's fetches wait for one small request to up to three brokers; that latency is not measured. `Source.setAlignment` and `ReaderAlignment` have changed.
+
+**Expected failure.** `RecordMergerTest.keepsOrderOfMovedKeyWithoutUsableTimestamps` shows the first two rows of "What Kafka cannot tell". In the other three the records are not merged at all, and they have no test.

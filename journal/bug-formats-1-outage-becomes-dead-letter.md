@@ -20,3 +20,5 @@ Neither can a codec that reports an outage as `IllegalArgumentException`.
 **Test.** `RecordOutcomeTest.keepsRecordIf*`
 
 **Cost.** A record for which a codec throws a class of its own, or whose call always fails, now restarts the job until the code changes or the record is skipped.
+
+**Expected failure.** `RecordOutcomeTest.keepsRecordIfCodecReportsOutageAsIllegalArgument`. An invalid record gives the same class and causes, so a rule that keeps this record restarts the job for each invalid one.

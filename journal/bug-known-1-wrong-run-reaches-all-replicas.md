@@ -13,3 +13,5 @@ Found by a model's review of the journal, and shown on real processes by a model
 **Test.** `RunExchangeTest.refusesFlushThatDiffersFromOwnMemtable`.
 
 **Cost.** A replica that copies now sorts and reads what it replaces, and saves only the writing. Copies had saved 5% to 26% of the storage nodes' CPU time (`run-copies.md`); expect to lose most of that. Not measured.
+
+**Expected failure.** `ScrubTest.repairsFromCorrectPeerBeforeScrubHasFoundDivergentOne`. With one replica lost and two that differ under valid checksums, no majority says which is right. A comparison with the other peer could only report the shard instead of repairing it; that was not attempted.

@@ -24,3 +24,5 @@ expected the old behavior), `PublisherTest.startsAfterRestoreOfItsFirstSavepoint
 `knowsThatFormatVersion1WritesOtherTopicsOnlyIfNoRecordWasDeleted` and `sharesRecreatedTopicButNoTopicOfDiscardedProgress`.
 
 **Cost.** Each check of a restore reads the progress topic once more, and a restore with `--repeat-output` needs the destination. Not measured.
+
+**Expected failure.** `KafkaSinkTest.detectsSharedTopicOfFormatVersion1WithoutOutput`. Its Kafka data equals that of a production job of 0.1.0 beside a new shadow's empty topic, so a rule that retires the one stops the other.

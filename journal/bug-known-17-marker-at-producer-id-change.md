@@ -13,3 +13,5 @@ about 64 epochs for its repair.
 **Test.** `RepeatedTakeoverTest.leavesEpochsForTakeoversAfterEachTransactionOfProducerId` sets the coordinator's epoch close to its limit. It also covers takeovers on both sides of the change.
 
 **Cost.** Once in 32,700 transactions, a stream pauses for 64 requests. The whole test, with 13 transactions and a takeover, takes about 0.6 s on one broker.
+
+**Expected failure.** `ReplicatedTopicTest.writesOmittedMarkerAfterTakeoversHaveExhaustedProducerEpochs` has Kafka omit a marker, and then sets the epoch that the failed takeovers would leave. A takeover must fence the former writer before it can trust what it reads, and each fence takes an epoch, so a larger reserve only moves the limit.

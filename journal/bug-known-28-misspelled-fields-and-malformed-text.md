@@ -18,3 +18,5 @@ Avro's own rules remain for an enum's declared default, and for the milliseconds
 **Tests.** `DeclaredInputTest`, `JsonLinesSourceTest.rejectsOnlyTheLineWithMalformedText`, `AvroEvolutionTest.refusesMalformedUtf8InInputButNotInState` and `FormatEvolutionTest.refusesMalformedUtf8InAField`.
 
 **Cost.** One more pass over JSON and Avro input; not measured.
+
+**Expected failure.** `DeclaredInputTest.refusesMisspelledReferenceFieldWithOneOtherLetter`; "Left" has the proof.

@@ -3,6 +3,7 @@ package io.keylane.json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -134,6 +135,16 @@ class DeclaredInputTest {
         public void setCents(long cents) {
             this.cents = cents;
         }
+    }
+
+    /** Expected to fail: the same bytes are a valid record of a producer that has a payee and no payer. */
+    @Test
+    void refusesMisspelledReferenceFieldWithOneOtherLetter() {
+        record Transfer(String payer) {}
+        var format = io.keylane.json.JsonFormat.forClass(Transfer.class);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThatThrownBy(() -> format.fromBytes("{\"payee\":\"a\"}".getBytes(UTF_8))));
     }
 
     @Test

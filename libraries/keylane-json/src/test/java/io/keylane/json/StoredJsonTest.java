@@ -2,6 +2,8 @@ package io.keylane.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -111,6 +113,20 @@ class StoredJsonTest {
                         .fromBytes(
                                 ("{\"method\":{\"@class\":\"" + Card.class.getName() + "\"," + fields).getBytes(UTF_8)))
                 .isEqualTo(new Open(new Card(0, null)));
+    }
+
+    /** Expected to fail: release 0.2.0 left the same history as after a rename of the field on that release. */
+    @Test
+    void readsUndeclaredSubtypeOfTheFirstReleaseAfterARunOnTheSecond() {
+        var open = createFormat(Open.class);
+        var state = open.withFormatHistory(List.of(open.getFormat(), open.getValueFormat()));
+        byte[] stored = ("{\"method\":{\"@class\":\"" + Card.class.getName()
+                        + "\",\"issuer\":\"a\",\"declineCount\":0}}")
+                .getBytes(UTF_8);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThatCode(() -> state.fromBytes(stored)).doesNotThrowAnyException())
+                .withMessageContaining("seems to replace it");
     }
 
     static Stream<Arguments> listChanges() {

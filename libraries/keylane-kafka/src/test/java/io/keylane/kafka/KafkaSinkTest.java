@@ -4,6 +4,7 @@ import static io.keylane.kafka.TestOutput.openSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -364,17 +365,33 @@ class KafkaSinkTest extends BrokerFixture {
 
     @Test
     void knowsThatFormatVersion1WritesOtherTopicsOnlyIfNoRecordWasDeleted() throws Exception {
+        storeProgressOfFormatVersion1();
+        broker.produceRecords(List.of(new ProducerRecord<>(topic, "of another producer")));
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NONE);
+
+        broker.deleteRecords(new TopicPartition(topic, 0), -1);
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.UNKNOWN);
+    }
+
+    /** Expected to fail: without output, progress of format version 1 equals that of a job with other topics. */
+    @Test
+    void detectsSharedTopicOfFormatVersion1WithoutOutput() throws Exception {
+        storeProgressOfFormatVersion1();
+
+        StreamSnapshot.Overlap overlap =
+                sink.getDestination().inspectStream(topic, 0).overlap();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(overlap).isNotEqualTo(StreamSnapshot.Overlap.NONE));
+    }
+
+    private void storeProgressOfFormatVersion1() throws Exception {
         try (var former = broker.openProducer("keylane-" + topic + "-0")) {
             former.beginTransaction();
             former.send(new ProducerRecord<>(topic + "-progress", "keylane-" + topic + "-0", "\1"))
                     .get();
             former.commitTransaction();
         }
-        broker.produceRecords(List.of(new ProducerRecord<>(topic, "of another producer")));
-        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NONE);
-
-        broker.deleteRecords(new TopicPartition(topic, 0), -1);
-        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.UNKNOWN);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -158,6 +160,30 @@ class RecordMergerTest {
         drainLogs();
 
         assertKeyOrder();
+    }
+
+    /** Expected to fail: without a sample between two records, only timestamps within the look-ahead order them. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "reversed timestamps, 0, 2, 999, 0",
+        "equal timestamps and a producer with the former count, 2, 0, 1000, 0",
+        "misdated look-ahead, 0, 2, 1001, 500"
+    })
+    void keepsOrderOfMovedKeyWithoutUsableTimestamps(
+            String description, int firstPartition, int secondPartition, long secondTimestamp, int misdatedCount) {
+        String key = IntStream.range(0, 1000)
+                .mapToObj(index -> "card-" + index)
+                .filter(name -> RecordPartitioner.hashKey(name.getBytes(UTF_8), 2) == 0
+                        && RecordPartitioner.hashKey(name.getBytes(UTF_8), 3) == 2)
+                .findFirst()
+                .orElseThrow();
+        IntStream.range(0, misdatedCount).forEach(index -> appendRecord(firstPartition, "misdated", 30_000));
+        appendRecord(firstPartition, key, 1000);
+        appendRecord(secondPartition, key, secondTimestamp);
+        drainLogs();
+
+        assertThat(polled).hasSize(writtenCount);
+        assertThatExceptionOfType(AssertionError.class).as(description).isThrownBy(this::assertKeyOrder);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -192,28 +194,7 @@ class ReplicatedTopicTest {
     void republishesOnlyPartitionWhoseCommitMarkerKafkaOmitted() throws Exception {
         try (var unmarked = new OpenTopic("unmarked", List.of(3), Map.of());
                 var marked = new OpenTopic("marked", List.of(1), Map.of())) {
-            EncodedRecords records =
-                    consumer -> List.of(unmarked.sink, marked.sink).forEach(sink -> {
-                        ByteWriter bytes = new ByteWriter();
-                        sink.encodeRecord("a", bytes);
-                        consumer.accept(new ByteReader(bytes.toByteArray()));
-                    });
-            KafkaCluster proxied = KafkaCluster.builder(first.getProxy().getAddress())
-                    .setAllowsUnsafeTopics(true)
-                    .setProperty("request.timeout.ms", "100000")
-                    .build();
-            try (StreamWriter former =
-                    TestOutput.openSink(proxied, "marked").getDestination().openStream("omitting", 0)) {
-                var interception = first.getProxy().holdNextRequest(ApiKeys.END_TXN);
-                var publication = CompletableFuture.runAsync(() -> former.publishRecords(records, new byte[1]));
-                RequestProxy.HeldRequest commit = interception.get();
-                third.stopServer();
-                unmarked.waitUntil(info -> !hasLeader(info, 3));
-                commit.client().close();
-                first.awaitCommit("keylane-omitting-0");
-                third.startServer();
-                assertThatThrownBy(publication::get).hasMessageContaining("omitted a commit marker");
-            }
+            EncodedRecords records = commitWithOmittedMarker(unmarked, marked, "omitting");
             try (StreamWriter current = marked.sink.getDestination().openStream("omitting", 0)) {
                 assertThat(current.readProgress()).isNull();
                 current.publishRecords(records, new byte[1]);
@@ -221,6 +202,50 @@ class ReplicatedTopicTest {
             assertThat(unmarked.transferValue("b")).containsExactly("a", "b");
             assertThat(marked.transferValue("b")).containsExactly("a", "b");
         }
+    }
+
+    /** Expected to fail: only the transaction's producer id can write its marker, and each takeover uses one of its epochs. */
+    @Test
+    void writesOmittedMarkerAfterTakeoversHaveExhaustedProducerEpochs() throws Exception {
+        try (var unmarked = new OpenTopic("exhausted-unmarked", List.of(3), Map.of());
+                var marked = new OpenTopic("exhausted-marked", List.of(1), Map.of())) {
+            commitWithOmittedMarker(unmarked, marked, "exhausted");
+            first.setProducerEpoch("keylane-exhausted-0", Short.MAX_VALUE - 1);
+
+            try (StreamWriter current = marked.sink.getDestination().openStream("exhausted", 0)) {
+                assertThatExceptionOfType(AssertionError.class)
+                        .isThrownBy(() -> assertThatCode(current::readProgress).doesNotThrowAnyException())
+                        .withMessageContaining("which this job cannot write");
+            }
+        }
+    }
+
+    /** Returns the records of the transaction. The only replica of {@code unmarked} must be on the third broker. */
+    private EncodedRecords commitWithOmittedMarker(OpenTopic unmarked, OpenTopic marked, String instanceId)
+            throws Exception {
+        EncodedRecords records = consumer -> List.of(unmarked.sink, marked.sink).forEach(sink -> {
+            ByteWriter bytes = new ByteWriter();
+            sink.encodeRecord("a", bytes);
+            consumer.accept(new ByteReader(bytes.toByteArray()));
+        });
+        KafkaCluster proxied = KafkaCluster.builder(first.getProxy().getAddress())
+                .setAllowsUnsafeTopics(true)
+                .setProperty("request.timeout.ms", "100000")
+                .build();
+        try (StreamWriter former = TestOutput.openSink(proxied, marked.partition.topic())
+                .getDestination()
+                .openStream(instanceId, 0)) {
+            var interception = first.getProxy().holdNextRequest(ApiKeys.END_TXN);
+            var publication = CompletableFuture.runAsync(() -> former.publishRecords(records, new byte[1]));
+            RequestProxy.HeldRequest commit = interception.get();
+            third.stopServer();
+            unmarked.waitUntil(info -> !hasLeader(info, 3));
+            commit.client().close();
+            first.awaitCommit("keylane-" + instanceId + "-0");
+            third.startServer();
+            assertThatThrownBy(publication::get).hasMessageContaining("omitted a commit marker");
+        }
+        return records;
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.keylane.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
@@ -11,6 +13,7 @@ import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.testing.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -137,6 +140,24 @@ final class ScrubTest {
         cluster.waitUntilHealthy();
 
         verifyOnlyRepairedNode("c");
+    }
+
+    /** Expected to fail: a repair copies each shard from one peer, without a comparison with the other. */
+    @Test
+    void repairsFromCorrectPeerBeforeScrubHasFoundDivergentOne() {
+        List<Throwable> mismatches = new ArrayList<>();
+        for (String divergentName : List.of("a", "b")) {
+            startJob(1 << 20);
+            plantEntry(divergentName, "key", "value", false);
+            cluster.replaceDisk("c", new SimulatedDisk());
+            cluster.waitUntilHealthy();
+            cluster.runFor(15_000);
+            mismatches.add(catchThrowable(() -> job.verifyNode("c")));
+        }
+
+        assertThat(mismatches).containsNull();
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(mismatches).containsOnlyNulls());
     }
 
     @Test

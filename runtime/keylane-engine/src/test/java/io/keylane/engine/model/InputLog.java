@@ -26,6 +26,7 @@ public final class InputLog<T> implements Source<T> {
     private boolean areEndOffsetsCurrent = true;
     private long replayCount;
     private long responseCount = -1;
+    private long[] frozenEndOffsets = {};
 
     public InputLog(int partitionCount) {
         readOffsets = new long[partitionCount];
@@ -146,6 +147,13 @@ public final class InputLog<T> implements Source<T> {
         areEndOffsetsCurrent = areCurrent;
     }
 
+    /** Hides later records and partitions from readers, whose last response still counts as current. */
+    public void freezeResponses() {
+        frozenEndOffsets = IntStream.range(0, partitions.size())
+                .mapToLong(this::getEndOffset)
+                .toArray();
+    }
+
     private final class Reader implements SourceReader<T> {
         private final int[] partitionIndexes;
         private final long[] offsets;
@@ -176,7 +184,7 @@ public final class InputLog<T> implements Source<T> {
         public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
             int recordCount = 0;
             firstIndex++;
-            output.reportPartitionCount(partitions.size());
+            output.reportPartitionCount(frozenEndOffsets.length > 0 ? frozenEndOffsets.length : partitions.size());
             for (int step = 0; step < offsets.length; step++) {
                 int index = (firstIndex + step) % offsets.length;
                 int partition = partitionIndexes[index];
@@ -208,7 +216,7 @@ public final class InputLog<T> implements Source<T> {
 
         @Override
         public long getEndOffset(int partition) {
-            return InputLog.this.getEndOffset(partition);
+            return frozenEndOffsets.length > 0 ? frozenEndOffsets[partition] : InputLog.this.getEndOffset(partition);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.JobGraph;
 import io.keylane.engine.model.InputLog;
@@ -8,6 +9,8 @@ import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.protocol.testing.SimulatedCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdleSourceTest {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(8);
@@ -95,6 +98,38 @@ class IdleSourceTest {
         input.setEndOffsetsCurrent(true);
         cluster.simulation.runFor(Duration.ofSeconds(1));
         assertThat(getWatermark()).isEqualTo(112);
+    }
+
+    /** Expected to fail: a reader learns of a record or a partition only with its next response. */
+    @ParameterizedTest(name = "isPartitionAdded={0}")
+    @ValueSource(booleans = {false, true})
+    void holdsWatermarkForRecordAfterLastResponseOfIdleSource(boolean isPartitionAdded) {
+        InputLog<Event> idleInput = new InputLog<>(1);
+        TaskCluster twoSources = new TaskCluster(
+                new SimulatedCluster(1),
+                () -> {
+                    JobGraph graph = buildGraph();
+                    graph.readFrom("idle", idleInput).withEventTime(Event::timeMillis, Duration.ZERO, IDLE_TIMEOUT);
+                    return graph;
+                },
+                1,
+                TaskScenario.DEFAULT_LIMITS,
+                TaskTiming.DEFAULT);
+        twoSources.startAttempt(1);
+        input.appendRecord(0, new Event("key", 100, ""));
+        twoSources.simulation.runFor(IDLE_TIMEOUT.multipliedBy(2));
+        assertThat(twoSources.getExpiryWatermark(0)).isEqualTo(99);
+
+        idleInput.freezeResponses();
+        if (isPartitionAdded) {
+            idleInput.addPartition();
+        }
+        idleInput.appendRecord(idleInput.getPartitionCount() - 1, new Event("key", 110, ""));
+        input.appendRecord(0, new Event("key", 120, ""));
+        twoSources.simulation.runFor(Duration.ofMillis(250));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(twoSources.getExpiryWatermark(0)).isLessThan(110));
     }
 
     @Test

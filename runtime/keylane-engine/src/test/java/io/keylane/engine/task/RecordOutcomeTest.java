@@ -1,6 +1,7 @@
 package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.function.AsyncCall;
@@ -132,6 +133,18 @@ class RecordOutcomeTest {
     @ValueSource(strings = {"map", "body", "callback", "sink"})
     void keepsRecordIfServiceIsUnreachable(String step) {
         assertRecordIsKept(new Fault(step, new IllegalArgumentException(new ConnectException("Injected"))));
+    }
+
+    /** Expected to fail: only the message distinguishes this exception from the rejection of an invalid record. */
+    @Test
+    void keepsRecordIfCodecReportsOutageAsIllegalArgument() {
+        TaskScenario scenario = createScenario(
+                new Fault("sink", new IllegalArgumentException("The registry answered with status 503")), false);
+        scenario.sendEvent("bad", 0, "");
+        scenario.commitInput();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(scenario.outputs).doesNotContain("dead bad"));
     }
 
     @Test

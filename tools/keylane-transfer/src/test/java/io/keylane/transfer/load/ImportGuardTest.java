@@ -2,6 +2,7 @@ package io.keylane.transfer.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.Job;
@@ -83,6 +84,21 @@ class ImportGuardTest {
                 .hasMessageContaining("--repeat-output");
         assertThat(findRefusal(describeJob("imported", 0, List.of(), 10), PUBLISHED_EXPORT, false))
                 .isNull();
+    }
+
+    /** Expected to fail: the guard sees the output of the replaced job, but not that of the job before it. */
+    @Test
+    void refusesExportWhoseTimersFiredInEarlierImportedJob() {
+        String laterExport = OFFSETS + ",'checkpoint':'1-5','job_instance_id':'first','pending_output_epochs':[]";
+        assertThat(findRefusal(describeJob("original", 40, List.of(), 10), PUBLISHED_EXPORT, false))
+                .isNull();
+        assertThat(findRefusal(describeJob("first", 3, List.of(), 10), laterExport, false))
+                .isNull();
+
+        Throwable refusal = findRefusal(describeJob("second", 0, List.of(), 10), PUBLISHED_EXPORT, false);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(refusal).isNotNull());
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.keylane.transfer.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -295,6 +296,14 @@ class ExportRoundTripTest {
             }
         };
         return JobGraph.buildGraph(job, List.of());
+    }
+
+    /** Expected to fail: the file equals an export whose last entries a user has removed, which must be accepted. */
+    @Test
+    void refusesExportThatIsTruncatedAtLineEnd() throws IOException {
+        writeFile("a", HEADER + "\n" + LINES.get(0) + "\n");
+
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThatThrownBy(this::importAndRender));
     }
 
     @Test
