@@ -20,3 +20,5 @@ Reading the code also showed that a restore or import could begin during an eras
 **Test.** `ErasureScopeTest`, `PurgeTest`, `ClusterStateTest.keepsNodesOfDeletedJobInSnapshotAndBackup`.
 
 **Cost.** After any job was deleted or replaced, each erasure needs all storage nodes that are not wiped, whichever jobs they had. A node that only 0.2.0 used for a replaced job, and that has not reported to the current leader, stays unknown.
+
+**Expected failure.** `ErasureScopeTest.includesUnrecordedNodeThatCurrentLeaderHasNotHeardFrom`. While that node is down, the coordinators' state equals that of a cluster which never had it, so no rule fails only the first. The test builds such a state without a snapshot of 0.2.0.

@@ -12,3 +12,5 @@ would stop an unchanged job. Such a job needs the export and import of the chang
 **Test.** `StoredKeyTest.sortsTheFieldsOfATreeUnlessAnEarlierReleaseStoredIt`.
 
 **Cost.** One sorted copy of each object in a key; not measured.
+
+**Expected failure.** `StoredKeyTest.writesEqualTreesWithDifferentScalesAsOneKey`. Normalizing the scale would fix it, but would change the numbers that a function reads from its key. That was not attempted.

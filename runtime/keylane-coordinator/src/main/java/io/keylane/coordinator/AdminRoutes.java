@@ -159,7 +159,8 @@ final class AdminRoutes {
                 query.getOrDefault("host", ""),
                 query.getOrDefault("path", ""),
                 query.getOrDefault("instance", ""),
-                parsePin(query));
+                parsePin(query),
+                query.getOrDefault("directory-id", ""));
     }
 
     private static CheckpointId parsePin(Map<String, String> query) {

@@ -1,6 +1,7 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.ErasureScope;
@@ -55,6 +56,29 @@ final class ErasureScopeTest {
 
         awaitRequest(cluster.getLeader().decommissionNode(LOST_NODE, true));
         assertThat(findLostNode()).singleElement().matches(Holder::isRemoved);
+    }
+
+    /**
+     * Expected to fail: a snapshot of release 0.2.0 does not name the nodes of a replaced job. Like that snapshot, this
+     * state has a deleted job, and no trace of a node that is down.
+     */
+    @Test
+    void includesUnrecordedNodeThatCurrentLeaderHasNotHeardFrom() {
+        var upgraded = new ScriptedCluster(3, 4, Duration.ofMinutes(10));
+        upgraded.crashNode(LOST_NODE);
+        upgraded.startWorkers();
+        upgraded.runUntilState(JobState.RUNNING, 1);
+        ScriptedCluster.WORKER_NAMES.forEach(upgraded::crashNode);
+        upgraded.runForMillis(5000);
+        upgraded.runUntil(upgraded.getLeader().deleteJob(jobName, false)::isDone, 5000);
+        upgraded.log.changeLeader();
+        upgraded.runForMillis(5000);
+
+        ErasureScope scope = upgraded.getLeader().describeErasureScope(jobName);
+
+        assertThat(scope.deletedJobIds()).containsExactly(1);
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(scope.holders()).map(Holder::name).contains(LOST_NODE));
     }
 
     @Test

@@ -198,7 +198,8 @@ public final class ClusterClient {
     public void registerSavepoint(SavepointLocation location, boolean isRegistered) {
         Map<String, String> parameters = createPinParameters(location.checkpoint());
         parameters.putAll(Map.of("job", location.job(), "instance", location.jobInstanceId()));
-        parameters.putAll(Map.of("host", location.host(), "path", location.path()));
+        parameters.putAll(
+                Map.of("host", location.host(), "path", location.path(), "directory-id", location.directoryId()));
         String path = isRegistered ? "/savepoints" : "/savepoints/forget";
         retryRequest(() -> {
             if (!client.postJson(findLeaderAddress(), path, parameters, Boolean.class)) {

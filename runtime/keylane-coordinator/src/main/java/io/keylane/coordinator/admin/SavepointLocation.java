@@ -8,10 +8,16 @@ import io.keylane.protocol.CheckpointId;
  * @param host the machine on which the command ran
  * @param path the absolute path on {@code host}
  * @param jobInstanceId with {@code checkpoint}, identifies the savepoint on any machine
+ * @param directoryId equal on all machines that share the directory, and different for a copy; empty if unknown
  */
-public record SavepointLocation(String job, String host, String path, String jobInstanceId, CheckpointId checkpoint) {
+public record SavepointLocation(
+        String job, String host, String path, String jobInstanceId, CheckpointId checkpoint, String directoryId) {
     /** Stands for the savepoints of any job that a lost log had listed, if no backup has restored its list. */
     public static final SavepointLocation UNLISTED = new SavepointLocation("", "", "", "", CheckpointId.INITIAL);
+
+    public SavepointLocation(String job, String host, String path, String jobInstanceId, CheckpointId checkpoint) {
+        this(job, host, path, jobInstanceId, checkpoint, "");
+    }
 
     public boolean hasSameSavepoint(SavepointLocation other) {
         return jobInstanceId.equals(other.jobInstanceId) && checkpoint.equals(other.checkpoint);

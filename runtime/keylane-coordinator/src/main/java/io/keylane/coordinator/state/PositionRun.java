@@ -3,10 +3,14 @@ package io.keylane.coordinator.state;
 import io.keylane.protocol.SourcePosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions of consecutive partitions of one input, in columns. An offset or watermark is stored as the difference
  * from its predecessor.
+ *
+ * @param finalWatermarks empty if no position has one, and otherwise {@link Long#MIN_VALUE} for those without
  */
 public record PositionRun(
         String source,
@@ -14,7 +18,8 @@ public record PositionRun(
         int firstPartition,
         long[] offsetDeltas,
         long[] watermarkDeltas,
-        int[] generations) {
+        int[] generations,
+        long[] finalWatermarks) {
 
     static List<PositionRun> packPositions(List<SourcePosition> positions) {
         return Runs.splitRuns(
@@ -32,7 +37,8 @@ public record PositionRun(
                         Runs.computeDeltas(run.stream()
                                 .mapToLong(SourcePosition::watermark)
                                 .toArray()),
-                        run.stream().mapToInt(SourcePosition::generation).toArray()))
+                        run.stream().mapToInt(SourcePosition::generation).toArray(),
+                        packFinalWatermarks(run)))
                 .toList();
     }
 
@@ -48,9 +54,22 @@ public record PositionRun(
                         run.identity,
                         offsets[index],
                         watermarks[index],
-                        run.generations[index]));
+                        run.generations[index],
+                        run.findFinalWatermark(index)));
             }
         }
         return positions;
+    }
+
+    private static long[] packFinalWatermarks(List<SourcePosition> run) {
+        return run.stream().allMatch(position -> position.finalWatermark() == null)
+                ? new long[0]
+                : run.stream()
+                        .mapToLong(position -> Objects.requireNonNullElse(position.finalWatermark(), Long.MIN_VALUE))
+                        .toArray();
+    }
+
+    private @Nullable Long findFinalWatermark(int index) {
+        return finalWatermarks.length == 0 || finalWatermarks[index] == Long.MIN_VALUE ? null : finalWatermarks[index];
     }
 }

@@ -217,9 +217,7 @@ public record RecoveryPoint(
     private RecoveryPoint withLoweredWatermarks(long maxWatermark) {
         return withWatermarks(
                 positions.stream()
-                        .map(position -> position.hasEnded()
-                                ? position
-                                : position.withWatermark(Math.min(position.watermark(), maxWatermark)))
+                        .map(position -> position.lowerWatermark(maxWatermark))
                         .toList(),
                 Arrays.stream(keyGroupWatermarks)
                         .map(watermark -> Math.min(watermark, maxWatermark))

@@ -3,6 +3,7 @@ package io.keylane.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.function.Timer;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
@@ -149,6 +150,12 @@ final class ClusterStateTest {
         assertThat(Command.fromBytes(command.toBytes()))
                 .usingRecursiveComparison()
                 .isEqualTo(command);
+        var ended = new SourcePosition("files", 1, "", 5, Timer.END_OF_INPUT_MILLIS, 0, 499L);
+        List<SourcePosition> partlyEnded = List.of(new SourcePosition("files", 0, "", 5, 7), ended);
+        assertThat(PositionRun.unpackPositions(PositionRun.packPositions(partlyEnded)))
+                .isEqualTo(partlyEnded);
+        assertThat(ended.lowerWatermark(300))
+                .isEqualTo(new SourcePosition("files", 1, "", 5, Timer.END_OF_INPUT_MILLIS, 0, 300L));
         assertThat(PositionRun.class.getRecordComponents()).hasSameSizeAs(SourcePosition.class.getRecordComponents());
     }
 

@@ -185,7 +185,8 @@ public final class SourceDriver {
                         state.start.identity(),
                         state.offset,
                         state.getStoredWatermark(),
-                        state.generation.getAsInt()))
+                        state.generation.getAsInt(),
+                        state.getFinalWatermark()))
                 .toList();
         epoch.setPositions(
                 positions,

@@ -6,6 +6,7 @@ import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,11 @@ final class SourcePartition {
                 .toArray();
         offset = start.offset();
         generation = start::generation;
+        raiseWatermark(
+                start.hasEnded()
+                        ? Objects.requireNonNullElse(start.finalWatermark(), Long.MIN_VALUE)
+                        : start.watermark());
         hasEnded = start.hasEnded();
-        raiseWatermark(start.watermark());
     }
 
     boolean isSkipped(long recordOffset) {
@@ -60,6 +64,12 @@ final class SourcePartition {
     /** Returns the watermark that a checkpoint stores. */
     long getStoredWatermark() {
         return hasEnded ? Timer.END_OF_INPUT_MILLIS : watermark;
+    }
+
+    /** See {@link SourcePosition#finalWatermark}. */
+    @Nullable
+    Long getFinalWatermark() {
+        return hasEnded && watermark != Long.MIN_VALUE ? watermark : null;
     }
 
     long encodeWatermark() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.keylane.api.JobGraph;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.task.TaskScenario.Event;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.testing.SimulatedCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -151,6 +152,21 @@ class IdleSourceTest {
         input.appendRecord(0, new Event("key", 500, ""));
         input.endPartition(0);
         cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(getWatermark()).isEqualTo(499);
+    }
+
+    @Test
+    void keepsLastWatermarkOfEndedPartitionAcrossRestarts() {
+        cluster.startAttempt(1);
+        input.appendRecord(0, new Event("key", 500, ""));
+        input.endPartition(0);
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+            assertThat(cluster.getPositions()).anyMatch(SourcePosition::hasEnded);
+            cluster.startAttempt(1);
+        }
+        cluster.simulation.runFor(IDLE_TIMEOUT.multipliedBy(2));
 
         assertThat(getWatermark()).isEqualTo(499);
     }

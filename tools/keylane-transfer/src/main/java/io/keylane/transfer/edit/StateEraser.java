@@ -151,6 +151,12 @@ public final class StateEraser {
             }
             if (failure == null) {
                 directories.add(Path.of(location.path()));
+                if (!RegisteredSavepoints.isRegisteredDirectory(location)) {
+                    failures.add(
+                            ("the savepoint %s on %s, since this machine's directory at that path may be a copy. Repeat the command there."
+                                            + " If both machines share the directory, run 'keylane savepoint forget', and name it with --savepoint from now on")
+                                    .formatted(location.path(), location.host()));
+                }
             } else {
                 unreachedSavepoints.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
             }

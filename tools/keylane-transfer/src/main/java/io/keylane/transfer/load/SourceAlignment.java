@@ -56,7 +56,8 @@ final class SourceAlignment {
                     identity,
                     position.offset(),
                     position.watermark(),
-                    position.generation());
+                    position.generation(),
+                    position.finalWatermark());
             if (aligned.put(name, resolved) != null) {
                 throw new StartupException("The state has two offsets for " + name);
             }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The savepoints that the coordinators remember for one job, as seen from this machine. */
@@ -21,7 +22,13 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
 
     void registerSavepoint(Path directory, String jobInstanceId, CheckpointId checkpoint) throws IOException {
         client.registerSavepoint(
-                new SavepointLocation(jobName, getHostName(), toRegisteredPath(directory), jobInstanceId, checkpoint),
+                new SavepointLocation(
+                        jobName,
+                        getHostName(),
+                        toRegisteredPath(directory),
+                        jobInstanceId,
+                        checkpoint,
+                        readDirectoryId(directory)),
                 true);
     }
 
@@ -59,6 +66,24 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
             return exception.getMessage();
         } catch (IOException exception) {
             return exception.toString();
+        }
+    }
+
+    /** Returns whether this machine's directory at the path of {@code location} is the registered one, and not a copy. */
+    public static boolean isRegisteredDirectory(SavepointLocation location) {
+        return location.host().equals(getHostName())
+                || (!location.directoryId().isEmpty()
+                        && location.directoryId().equals(readDirectoryId(Path.of(location.path()))));
+    }
+
+    /** No command changes the lock file after its creation, and no copy can keep its inode's change time. */
+    static String readDirectoryId(Path directory) {
+        try {
+            Map<String, Object> attributes =
+                    Files.readAttributes(directory.resolve(SavepointLock.FILE_NAME), "unix:ino,ctime");
+            return attributes.get("ino") + "@" + attributes.get("ctime");
+        } catch (IOException | UnsupportedOperationException exception) {
+            return "";
         }
     }
 

@@ -61,7 +61,8 @@ public record ExportHeader(
             @Nullable String identity,
             @Nullable Long offset,
             @Nullable Long watermark,
-            @Nullable Integer generation) {}
+            @Nullable Integer generation,
+            @JsonInclude(Include.NON_NULL) @Nullable Long finalWatermark) {}
 
     /**
      * The watermarks of one operator that differ from those of the key groups. Each list has one number for all key groups,
@@ -91,7 +92,8 @@ public record ExportHeader(
                                 position.identity(),
                                 position.offset(),
                                 position.watermark(),
-                                position.generation() == 0 ? null : position.generation()))
+                                position.generation() == 0 ? null : position.generation(),
+                                position.finalWatermark()))
                         .toList(),
                 watermarks.length,
                 minimum,
@@ -192,7 +194,8 @@ public record ExportHeader(
                     Objects.requireNonNullElse(element.identity, ""),
                     element.offset,
                     Objects.requireNonNullElse(element.watermark, getMinWatermark()),
-                    Objects.requireNonNullElse(element.generation, 0)));
+                    Objects.requireNonNullElse(element.generation, 0),
+                    element.finalWatermark));
         }
         return positions;
     }

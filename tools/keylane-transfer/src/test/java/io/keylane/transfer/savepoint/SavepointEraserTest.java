@@ -12,6 +12,7 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.window.Windows;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
@@ -28,6 +29,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -114,6 +116,29 @@ class SavepointEraserTest {
                         runs,
                         null)
                 .writeManifest(directory);
+    }
+
+    @Test
+    void distinguishesSharedDirectoryOfAnotherHostFromCopy(@TempDir Path copy) throws IOException {
+        SavepointLock.lockForWriting(directory, LOCK_TIMEOUT).close();
+        String directoryId = RegisteredSavepoints.readDirectoryId(directory);
+        for (String name : List.of(SavepointLock.FILE_NAME, SavepointManifest.FILE_NAME)) {
+            Files.copy(directory.resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        eraseKeys(List.of("a"), LOCK_TIMEOUT);
+
+        assertThat(RegisteredSavepoints.isRegisteredDirectory(createRemoteLocation(directory, directoryId)))
+                .isTrue();
+        assertThat(RegisteredSavepoints.findAccessFailure(createRemoteLocation(copy, directoryId)))
+                .isNull();
+        assertThat(RegisteredSavepoints.isRegisteredDirectory(createRemoteLocation(copy, directoryId)))
+                .isFalse();
+        assertThat(RegisteredSavepoints.isRegisteredDirectory(createRemoteLocation(directory, "")))
+                .isFalse();
+    }
+
+    private static SavepointLocation createRemoteLocation(Path path, String directoryId) {
+        return new SavepointLocation("job", "other.invalid", path.toString(), "instance", CHECKPOINT, directoryId);
     }
 
     private Set<Integer> eraseKeys(List<String> keys, Duration lockTimeout) throws IOException {

@@ -14,6 +14,7 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.JsonMapping;
@@ -26,6 +27,7 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
 import io.keylane.api.window.Windows;
 import io.keylane.json.JsonFormat;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.load.ExportFiles;
@@ -304,6 +306,36 @@ class ExportRoundTripTest {
         writeFile("a", HEADER + "\n" + LINES.get(0) + "\n");
 
         assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThatThrownBy(this::importAndRender));
+    }
+
+    @Test
+    void refusesOutputOfExportThatIsInterruptedAroundLineEnd() throws IOException {
+        var written = new ByteArrayOutputStream();
+        var output = new PartialLineOutput(written);
+        for (String line : List.of(HEADER, LINES.get(0), LINES.get(1))) {
+            for (String part : List.of(line.replace('\'', '"'), "\n")) {
+                output.write(part.getBytes(UTF_8));
+                writeFile("a", written.toString(UTF_8));
+                assertThatThrownBy(this::importAndRender).isInstanceOf(StartupException.class);
+            }
+        }
+        output.finishOutput();
+        writeFile("a", written.toString(UTF_8));
+
+        assertThat(importAndRender()).containsExactlyInAnyOrderElementsOf(LINES.subList(0, 2));
+    }
+
+    @Test
+    void importsFinalWatermarkOfEndedPartition() throws IOException {
+        writeFile(
+                "a",
+                HEADER.replace(
+                        "'offset':7",
+                        "'offset':7,'watermark':" + Timer.END_OF_INPUT_MILLIS + ",'final_watermark':499"));
+
+        try (var source = new ExportFiles(List.of(directory), graph)) {
+            assertThat(source.getPositions().get(0).finalWatermark()).isEqualTo(499);
+        }
     }
 
     @Test

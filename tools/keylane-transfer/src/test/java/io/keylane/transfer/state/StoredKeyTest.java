@@ -2,6 +2,7 @@ package io.keylane.transfer.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -112,6 +113,19 @@ class StoredKeyTest {
         assertThat(upgraded.bindMapKeySerializer(0, state).toBytes(key))
                 .asString()
                 .isEqualTo("{\"id\":2,\"bank\":1}");
+    }
+
+    /** Expected to fail: a key keeps the scale of its decimal numbers, which the equality of trees ignores. */
+    @Test
+    void writesEqualTreesWithDifferentScalesAsOneKey() {
+        var format = JsonFormat.forClass(JsonNode.class);
+        var serializer = format.withStoredKeyFormat(format.getKeyFormat());
+        JsonNode first = format.fromJson("{\"id\":1.0}");
+        JsonNode second = format.fromJson("{\"id\":1.00}");
+
+        assertThat(first).isEqualTo(second);
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(serializer.toBytes(first)).isEqualTo(serializer.toBytes(second)));
     }
 
     /** Expected to fail: release 0.2.0 rewrote the catalog without a trace of the keys that 0.1.0 had stored. */
