@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.SavepointLocation;
@@ -127,6 +128,43 @@ final class LostJobScenarioTest {
 
         assertThat(deletion).isCompletedWithValue(true);
         assertThat(cluster.getOutputs()).isEqualTo(listCounts(10));
+    }
+
+    @Test
+    void deletesJobAgainWhoseDeletionLogHasLost() {
+        startWorkerAndCommit();
+        cluster.simulation.findRunningNode("worker-0").crash();
+        runFor(5);
+        int survivingEntryCount = cluster.getCoordinatorEntryCount();
+        CompletableFuture<Boolean> deletion = cluster.getLeader().deleteJob("custom", false);
+        runFor(1);
+        assertThat(deletion).isCompleted();
+
+        cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount);
+        cluster.startCoordinators();
+        runFor(3);
+        cluster.destination.clearProgress();
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+
+        assertThat(cluster.getJobRecord().jobId()).isEqualTo(2);
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(10));
+    }
+
+    @Test
+    void describesNoOutputWhileNewerBackupIsPending() {
+        startWorkerAndCommit();
+        appendRecords();
+        cluster.loseCoordinatorEntries(30);
+        cluster.simulation.findRunningNode("storage-2").crash();
+        cluster.startCoordinators();
+        runFor(5);
+
+        assertThatThrownBy(() -> cluster.getLeader().describeOutput(null)).hasMessageContaining("restoring");
+
+        runFor(30);
+        assertThat(cluster.getLeader().describeOutput(null).positions().get(0).offset())
+                .isEqualTo(10);
     }
 
     @Test

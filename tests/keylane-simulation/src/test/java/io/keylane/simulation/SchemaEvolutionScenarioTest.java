@@ -114,7 +114,7 @@ class SchemaEvolutionScenarioTest {
         cluster.runUntil(() -> !cluster.refusals.isEmpty());
         assertThat(cluster.refusals)
                 .containsExactly(
-                        "state='profile' of operator='operator' has changed incompatibly: field='count' is stored as long, but declared as String");
+                        "The coordinators refused this worker: state='profile' of operator='operator' has changed incompatibly: field='count' is stored as long, but declared as String");
 
         startVersion(ORIGINAL);
         assertThat(processKey("a")).isEqualTo("a=Original[count=1, lastText=text]");

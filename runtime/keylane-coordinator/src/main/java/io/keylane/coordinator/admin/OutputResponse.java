@@ -11,6 +11,7 @@ import java.util.List;
  * @param checkpoint the last completed one
  * @param lastOutputEpoch its last epoch that may have output, or 0
  * @param pendingEpochs for each stream, its last epoch whose output may be unpublished, or 0; empty if none has one
+ * @param isLogLost whether the job has gone further than these values say
  */
 public record OutputResponse(
         String instanceId,
@@ -19,7 +20,9 @@ public record OutputResponse(
         List<SourcePosition> positions,
         long lastOutputEpoch,
         long publishedEpoch,
-        List<Long> pendingEpochs) {
+        List<Long> pendingEpochs,
+        boolean isImported,
+        boolean isLogLost) {
     public static final OutputResponse NO_JOB =
-            new OutputResponse("", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of());
+            new OutputResponse("", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of(), false, false);
 }

@@ -180,7 +180,9 @@ final class EditScheduler {
         EditRequest request = current.request;
         if (!isHoldingAttempt(job)) {
             boolean canStart = request.attempt() == 0
-                    && tracker.getPublishedEpoch(job) >= job.getCompleted().epoch()
+                    && job.recoveryPoint()
+                            .listPendingOutputEpochs(tracker.getPublishedEpoch(job))
+                            .isEmpty()
                     && storage.hasQuorumReported(job.placement());
             return canStart
                     ? new StartEdit(

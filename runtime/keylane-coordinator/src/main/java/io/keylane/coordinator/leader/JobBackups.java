@@ -138,6 +138,10 @@ final class JobBackups {
         listHolders(job).forEach(nodeName -> context.sendMessage(nodeName, createBackup(job)));
     }
 
+    boolean isRestoring(JobRecord job) {
+        return isAwaitingBackup(job) || planRestoration(job) != null;
+    }
+
     /** A backup may be ahead only because a later leader exists. The command's expected revision is then stale. */
     @Nullable
     Change planRestoration(JobRecord job) {

@@ -101,6 +101,11 @@ final class JobController {
         return findJob() == null && workers.getSessions().isEmpty() && !edits.hasEditor();
     }
 
+    /** Returns whether the state had this job, and no longer has it. */
+    boolean isJobRemoved() {
+        return tracker != null && findJob() == null;
+    }
+
     boolean hasImport() {
         return context.state.findJob(ImportNames.toImportName(jobName)) != null;
     }

@@ -45,6 +45,13 @@ final class JobControllers {
         }
     }
 
+    List<String> listRemovedJobs() {
+        return controllers.values().stream()
+                .filter(JobController::isJobRemoved)
+                .map(controller -> controller.jobName)
+                .toList();
+    }
+
     void removeUnusedControllers() {
         controllers.values().removeIf(JobController::isUnused);
     }

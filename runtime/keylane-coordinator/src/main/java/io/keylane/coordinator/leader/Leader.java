@@ -131,6 +131,9 @@ public final class Leader implements MessageHandler {
         if (command.change().affectsClusterRecord()) {
             storage.recovery.handleCommit();
         }
+        if (command.change() instanceof Change.MergeClusterRecord) {
+            controllers.listRemovedJobs().forEach(this::dropController);
+        }
         if (command.change() instanceof Change.RegisterSavepoint
                 || command.change() instanceof Change.MergeClusterRecord) {
             return;
@@ -235,6 +238,10 @@ public final class Leader implements MessageHandler {
     public OutputResponse describeOutput(@Nullable String jobName) {
         JobController controller = controllers.findController(jobName);
         JobRecord job = controller == null ? null : controller.findJob();
+        if (storage.recovery.isPending()
+                || (controller != null && job != null && controller.backups.isRestoring(job))) {
+            throw new IllegalStateException("The coordinators are restoring lost log entries from the storage nodes");
+        }
         return controller == null || job == null
                 ? OutputResponse.NO_JOB
                 : StatusReporter.describeOutput(controller, job);

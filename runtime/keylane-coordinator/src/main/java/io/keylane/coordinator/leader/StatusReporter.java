@@ -10,6 +10,7 @@ import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.coordinator.monitoring.ShardHealth;
 import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Measurements;
@@ -137,7 +138,9 @@ final class StatusReporter {
                 pendingEpochs.isEmpty()
                         ? Math.max(publishedEpoch, point.checkpoint().epoch())
                         : publishedEpoch,
-                pendingEpochs);
+                pendingEpochs,
+                job.isImported(),
+                job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST);
     }
 
     private Condition findCondition(

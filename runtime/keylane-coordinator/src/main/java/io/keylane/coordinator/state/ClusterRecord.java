@@ -57,6 +57,10 @@ public record ClusterRecord(
         }
     }
 
+    boolean isDeleted(int jobId) {
+        return jobId <= highestJobId && jobs.stream().noneMatch(job -> job.jobId() == jobId);
+    }
+
     public ClusterRecord withIdentity(LogIdentity newIdentity) {
         return new ClusterRecord(newIdentity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints);
     }

@@ -259,7 +259,12 @@ public final class ClusterState {
         }
         jobIds.mergeRecord(record);
         if (record.identity().revision() > identity.revision()) {
-            // The log may have lost the end of an import.
+            // The log may have lost a deletion. The name must agree too, in case it has used the id again.
+            List.copyOf(jobs.values()).stream()
+                    .filter(job -> record.isDeleted(job.jobId())
+                            && record.retiredAttempts().containsKey(job.name()))
+                    .forEach(job -> removeJob(job.name()));
+            // It may have lost the end of an import.
             for (KnownJob known : record.jobs()) {
                 JobRecord imported = jobs.get(ImportNames.toImportName(known.name()));
                 if (imported != null && imported.jobId() == known.jobId()) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param editProgress where an unfinished import continues
  * @param decidedEpoch the highest epoch of the attempt that is completed or declined; initially the parent's epoch
  * @param skippedRecords all that commands have named, also those that the job has passed
+ * @param isImported whether an import or a restore has created the job
  */
 public record JobRecord(
         int jobId,
@@ -45,7 +46,8 @@ public record JobRecord(
         long decidedEpoch,
         Lifecycle lifecycle,
         List<CheckpointId> pins,
-        List<SkippedRecord> skippedRecords) {
+        List<SkippedRecord> skippedRecords,
+        boolean isImported) {
     /** A job can apply 100 commands per second for 300 years. */
     private static final int REVISION_BITS = 40;
 
@@ -65,7 +67,8 @@ public record JobRecord(
                 0,
                 Lifecycle.INITIAL,
                 List.of(),
-                List.of());
+                List.of(),
+                false);
     }
 
     /** Returns the job that this import becomes. Its next attempt follows all that its name has had. */
@@ -84,7 +87,8 @@ public record JobRecord(
                 decidedEpoch,
                 Lifecycle.INITIAL,
                 List.of(),
-                List.of());
+                List.of(),
+                true);
     }
 
     /** Returns the last completed checkpoint. */
@@ -276,6 +280,7 @@ public record JobRecord(
                 newDecidedEpoch,
                 newLifecycle,
                 List.copyOf(newPins),
-                newSkippedRecords);
+                newSkippedRecords,
+                isImported);
     }
 }

@@ -62,9 +62,8 @@ public final class EmbeddedCluster {
      * @throws StartupException if the job or a node fails
      */
     public void runJob(ClusterSpec spec) {
+        // Each thread of the nodes inherits the class loader that this sets.
         Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
-        // Each thread of the nodes inherits this loader.
-        Thread.currentThread().setContextClassLoader(Jobs.createClassLoader(spec.jobClassPath()));
         Path logFile = directory.getLogFile("run");
         ClusterManifest manifest = directory.runLocked(() -> claimDirectory(spec, logFile));
         redirectErrors(logFile);

@@ -74,15 +74,12 @@ public final class Jobs {
     }
 
     private static <T> T applyToJob(String jobName, List<String> classPath, Function<Job, T> function) {
-        Thread thread = Thread.currentThread();
-        ClassLoader previousLoader = thread.getContextClassLoader();
-        thread.setContextClassLoader(createClassLoader(classPath));
+        // The loader stays, because connectors resolve the class names in their properties when the command opens them.
+        Thread.currentThread().setContextClassLoader(createClassLoader(classPath));
         try {
             return function.apply(JobFinder.findJob(jobName));
         } catch (LinkageError error) {
             throw new StartupException("Cannot load job '%s': %s".formatted(jobName, error), error);
-        } finally {
-            thread.setContextClassLoader(previousLoader);
         }
     }
 

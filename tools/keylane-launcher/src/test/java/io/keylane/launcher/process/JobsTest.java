@@ -30,6 +30,7 @@ class JobsTest {
     @AfterEach
     void clearHome() {
         System.clearProperty("keylane.home");
+        Thread.currentThread().setContextClassLoader(JobsTest.class.getClassLoader());
     }
 
     @Test
@@ -43,6 +44,14 @@ class JobsTest {
         List<String> command = new Installation(home)
                 .createNodeCommand(new NodeConfiguration(Role.WORKER, file, List.of()), 1, List.of(), List.of(newJar));
         assertThat(command.get(command.indexOf("-cp") + 1)).endsWith(newJar + File.pathSeparator + installedJar);
+    }
+
+    @Test
+    void leavesClassesOfJobVisibleToItsConnectors() {
+        assertLoadResult(List.of(), "version-1");
+
+        assertThat(Thread.currentThread().getContextClassLoader().getResource("CountJob.class"))
+                .isNotNull();
     }
 
     @Test

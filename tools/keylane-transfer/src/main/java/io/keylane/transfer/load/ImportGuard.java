@@ -10,6 +10,7 @@ import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.engine.output.StreamProgress;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.transfer.state.ExportHeader;
 import java.util.List;
@@ -39,11 +40,11 @@ public record ImportGuard(
             }
             OutputResponse job = replacedJob.get();
             String rewind = OutputGuard.findRewind(job, graph, header.toPositions());
-            if (!repeatsOutput && rewind != null) {
-                throw OutputGuard.createRefusal(rewind);
-            } else if (!repeatsOutput && hasOutputAfterExport(job)) {
-                throw OutputGuard.createRefusal("The job has output up to epoch=%d, after the export's checkpoint %s"
-                        .formatted(job.lastOutputEpoch(), header.checkpoint()));
+            CheckpointId checkpoint = parseCheckpoint();
+            String repetition =
+                    repeatsOutput || rewind != null ? rewind : findRepeatedOutput(job, checkpoint, destination);
+            if (!repeatsOutput && repetition != null) {
+                throw OutputGuard.createRefusal(repetition);
             }
             List<Long> pendingEpochs = header.toPendingOutputEpochs();
             if (pendingEpochs != null) {
@@ -52,24 +53,55 @@ public record ImportGuard(
                 requirePublished(destination, job.instanceId(), job.pendingEpochs());
             }
             if (isFinal && !job.instanceId().isEmpty()) {
-                new OutputSuccession(destination, job.instanceId(), job.checkpoint(), job.streamCount())
-                        .recordContinuation(instanceId);
+                String exportedId = checkpoint == null ? null : header.jobInstanceId();
+                if (checkpoint != null && exportedId != null) {
+                    new OutputSuccession(destination, exportedId, checkpoint, 0).recordContinuation(instanceId);
+                }
+                if (!job.instanceId().equals(exportedId)) {
+                    new OutputSuccession(destination, job.instanceId(), job.checkpoint(), 0)
+                            .recordContinuation(instanceId);
+                }
             }
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
     }
 
-    /** Timers have output that moves no offset. An export of release 0.2.0 names no job, and counts as one of this job. */
-    private boolean hasOutputAfterExport(OutputResponse job) {
-        String checkpoint = header.checkpoint();
-        if (checkpoint == null || !checkpoint.matches("\\d+-\\d{1,18}")) {
-            return false;
-        } else if (header.jobInstanceId() == null || job.instanceId().equals(header.jobInstanceId())) {
-            return job.lastOutputEpoch() > Long.parseLong(checkpoint.substring(checkpoint.indexOf('-') + 1));
+    private @Nullable CheckpointId parseCheckpoint() {
+        String text = header.checkpoint();
+        if (text == null || !text.matches("\\d{1,9}-\\d{1,18}")) {
+            return null;
         }
-        // The job may have come from the same export, unless that is of later input.
-        return job.lastOutputEpoch() > 0 && sumOffsets(header.toPositions()) <= sumOffsets(job.positions());
+        int separatorIndex = text.indexOf('-');
+        return new CheckpointId(
+                Integer.parseInt(text.substring(0, separatorIndex)),
+                Long.parseLong(text.substring(separatorIndex + 1)));
+    }
+
+    /** Describes output that moved no offset, as that of timers, and that may follow the export; or returns null. */
+    private @Nullable String findRepeatedOutput(
+            OutputResponse job, @Nullable CheckpointId checkpoint, Destination destination) {
+        String exportedId = header.jobInstanceId();
+        if (job.isLogLost()) {
+            return "The coordinators do not know how far the job has run";
+        } else if (checkpoint == null || job.instanceId().isEmpty()) {
+            return null;
+        } else if (exportedId == null ? !job.isImported() : exportedId.equals(job.instanceId())) {
+            // An export of release 0.2.0 names no job.
+            return job.lastOutputEpoch() > checkpoint.epoch()
+                    ? "The job has output up to epoch=%d, after the export's checkpoint %s"
+                            .formatted(job.lastOutputEpoch(), checkpoint)
+                    : null;
+        } else if (sumOffsets(header.toPositions()) > sumOffsets(job.positions())) {
+            return null;
+        } else if (job.lastOutputEpoch() > 0) {
+            return "The job is not the exported one, and has output up to the export's offsets";
+        }
+        // The job has no output of its own, but the state that it was given may have.
+        return exportedId == null || !job.isImported()
+                ? null
+                : new OutputSuccession(destination, exportedId, checkpoint, job.streamCount())
+                        .findRepeatedOutput(job.instanceId(), false);
     }
 
     private static long sumOffsets(List<SourcePosition> positions) {
