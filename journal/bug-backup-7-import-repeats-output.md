@@ -13,6 +13,4 @@ that job has output after the export. A job of another instance with any output,
 
 **Cost.** One more field in a job's record.
 
-**Left.** If a job from export A fires timers, is replaced by export B, and A is imported before that job has output, the timers' results repeat.
-
-**Expected failure.** `ImportGuardTest.refusesExportWhoseTimersFiredInEarlierImportedJob`. The guard's input equals that of a harmless repetition of an import, which must be accepted. A fix needs the coordinators to store, across replacements, which exports had output after them. That was not attempted.
+The first version missed imports after other imports; see [recovery-2](bug-recovery-2-older-export-after-import.md) and [recovery-3](bug-recovery-3-unnamed-export-imported-twice.md).

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClient {
     private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(35);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -123,8 +124,10 @@ public final class ClusterClient {
         requestStop("/imports/stop-job", timeout);
     }
 
+    /** Waits for as long as a leader may wait for a backup of the job. */
     public OutputResponse describeOutput() {
-        return retryRequest(() -> findLeader("/output", OutputResponse.class).response());
+        return withRetryTimeout(retryTimeout.plus(BACKUP_TIMEOUT))
+                .retryRequest(() -> findLeader("/output", OutputResponse.class).response());
     }
 
     private StopResponse requestStop(String path, Duration timeout) {

@@ -2,7 +2,6 @@ package io.keylane.transfer.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.Job;
@@ -35,6 +34,8 @@ class ImportGuardTest {
     private static final String OFFSETS = "'source_offsets':[{'source':'input','partition':0,'offset':10}]";
     private static final String EXPORT = OFFSETS + ",'checkpoint':'1-40','job_instance_id':'original'";
     private static final String PUBLISHED_EXPORT = EXPORT + ",'pending_output_epochs':[]";
+
+    private static final String IMPORTED_ID = new UUID(0, 1).toString();
 
     private final CopyJob job = new CopyJob();
     private final JobGraph graph = JobGraph.buildGraph(job, List.of());
@@ -80,32 +81,52 @@ class ImportGuardTest {
 
     @Test
     void refusesSecondImportOfExportOnlyAfterOutputOfFirst() {
-        assertThat(findRefusal(describeJob("imported", 3, List.of(), 10), PUBLISHED_EXPORT, false))
+        assertThat(findRefusal(describeJob(IMPORTED_ID, 3, List.of(), 10), PUBLISHED_EXPORT, false))
                 .hasMessageContaining("--repeat-output");
-        assertThat(findRefusal(describeJob("imported", 0, List.of(), 10), PUBLISHED_EXPORT, false))
+        assertThat(findRefusal(describeJob(IMPORTED_ID, 0, List.of(), 10), PUBLISHED_EXPORT, false))
                 .isNull();
     }
 
-    /** Expected to fail: the guard sees the output of the replaced job, but not that of the job before it. */
     @Test
     void refusesExportWhoseTimersFiredInEarlierImportedJob() {
-        String laterExport = OFFSETS + ",'checkpoint':'1-5','job_instance_id':'first','pending_output_epochs':[]";
-        assertThat(findRefusal(describeJob("original", 40, List.of(), 10), PUBLISHED_EXPORT, false))
-                .isNull();
-        assertThat(findRefusal(describeJob("first", 3, List.of(), 10), laterExport, false))
+        String firstId = new UUID(0, 7).toString();
+        new OutputSuccession(job, "original", new CheckpointId(1, 40), 1).recordContinuation(firstId);
+        String laterExport =
+                OFFSETS + ",'checkpoint':'1-5','job_instance_id':'%s','pending_output_epochs':[]".formatted(firstId);
+        assertThat(findRefusal(describeJob(firstId, 3, List.of(), 10), laterExport, false))
                 .isNull();
 
-        Throwable refusal = findRefusal(describeJob("second", 0, List.of(), 10), PUBLISHED_EXPORT, false);
+        assertThat(findRefusal(describeJob(IMPORTED_ID, 0, List.of(), 10), PUBLISHED_EXPORT, false))
+                .hasMessageContaining("--repeat-output");
+    }
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(refusal).isNotNull());
+    @Test
+    void refusesEarlierExportAtSameOffsetsAfterImportOfLaterOne() {
+        job.progress.put("original/0", new StreamProgress(1, 46, 0).encodeProgress());
+        String laterExport = PUBLISHED_EXPORT.replace("1-40", "1-50");
+        assertThat(findRefusal(describeJob("original", 45, List.of(), 10), laterExport, false))
+                .isNull();
+        OutputResponse imported = describeJob(IMPORTED_ID, 0, List.of(), 10);
+
+        assertThat(findRefusal(imported, PUBLISHED_EXPORT, false)).hasMessageContaining("--repeat-output");
+        assertThat(findRefusal(imported, laterExport, false)).isNull();
+    }
+
+    @Test
+    void comparesEpochOfUnnamedExportOnlyWithJobThatWasNotImported() {
+        String header = OFFSETS + ",'checkpoint':'1-40'";
+
+        assertThat(findRefusal(describeJob(IMPORTED_ID, 3, List.of(), 10), header, false))
+                .hasMessageContaining("--repeat-output");
+        assertThat(findRefusal(describeJob("original", 3, List.of(), 10), header, false))
+                .isNull();
     }
 
     @Test
     void refusesRewindOfAddedPartitionAndOfJobThatHasNotRun() {
         assertThat(findRefusal(describeJob("original", 0, List.of(), 10, 3), PUBLISHED_EXPORT, false))
                 .hasMessageContaining("partition=1", "offset=3");
-        assertThat(findRefusal(describeJob("imported", 0, List.of(), 20), PUBLISHED_EXPORT, false))
+        assertThat(findRefusal(describeJob(IMPORTED_ID, 0, List.of(), 20), PUBLISHED_EXPORT, false))
                 .hasMessageContaining("partition=0", "offset=20");
     }
 
@@ -134,7 +155,15 @@ class ImportGuardTest {
                 .mapToObj(partition -> new SourcePosition("input", partition, "topic", offsets[partition], 0))
                 .toList();
         return new OutputResponse(
-                instanceId, 1, new CheckpointId(1, 50), positions, lastOutputEpoch, 39, pendingEpochs);
+                instanceId,
+                1,
+                new CheckpointId(1, 50),
+                positions,
+                lastOutputEpoch,
+                39,
+                pendingEpochs,
+                instanceId.equals(IMPORTED_ID),
+                false);
     }
 
     /** Only stores progress, by instance id and stream index. */
