@@ -9,4 +9,7 @@ so that no failure can exceed a Raft entry. I/O errors of Keylane's own calls ke
 
 **Test.** `RedactionIT` plants a marker in eleven kinds of user code, and searches all output and files. `RedactedExceptionTest`.
 
+**What 0.2.0 stored.** The changelog's step was run on a local cluster of 0.2.0 whose sink had failed. The marker was in two log files, three Raft logs and three backups. After a start with this release it remained in the Raft logs,
+and neither the savepoint nor the restored cluster had it. The step had omitted other jobs, and that the new cluster does not list earlier savepoints.
+
 **Cost.** More messages need `worker.show-exception-messages=true`.
