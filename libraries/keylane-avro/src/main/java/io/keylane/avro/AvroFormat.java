@@ -162,8 +162,15 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
                 VersionedSerializer.Prefix.INDEX,
                 index -> index == history.declaredIndex()
                         ? this::readRecord
-                        : new AvroFormat<T>(model, schema, StoredSchemas.createWriterSchema(history, index))
-                                ::readRecord);
+                        : new AvroFormat<T>(model, schema, selectWriterSchema(history, index))::readRecord);
+    }
+
+    /** Avro applies aliases to each other instance of a schema, even an equal one, and then misassigns its fields. */
+    private Schema selectWriterSchema(FormatHistory history, int storedIndex) {
+        Schema stored = StoredSchemas.createWriterSchema(history, storedIndex);
+        return SchemaNormalization.toParsingForm(stored).equals(SchemaNormalization.toParsingForm(schema))
+                ? schema
+                : stored;
     }
 
     @Override

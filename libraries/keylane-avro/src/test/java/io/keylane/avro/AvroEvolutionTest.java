@@ -69,6 +69,18 @@ class AvroEvolutionTest {
     }
 
     @Test
+    void readsValuesOfTheSameSchemaWithoutItsAliases() {
+        var format = createFormat(
+                "{'name': 'count', 'type': 'long', 'aliases': ['amount']}, {'name': 'amount', 'type': 'string'}");
+        GenericRecord record = format.fromJson("{\"count\":7,\"amount\":\"2.50\"}");
+        byte[] stored = format.withFormatHistory(List.of(format.getFormat())).toBytes(record);
+
+        assertThat(format.withFormatHistory(List.of(format.getFormat(), format.getValueFormat()))
+                        .fromBytes(stored))
+                .isEqualTo(record);
+    }
+
+    @Test
     void refusesMalformedUtf8InInputButNotInState() {
         var format = createFormat("{'name': 'notes', 'type': {'type': 'array', 'items': ['null', 'string']}}");
         byte[] malformed = {4, 0, 2, 2, (byte) 0xff, 0};

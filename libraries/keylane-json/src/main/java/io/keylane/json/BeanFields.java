@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a class, as {@link FieldNameCheck} needs them.
@@ -32,13 +33,15 @@ import java.util.Set;
  * @param properties in their order in an array
  * @param mandatoryProperties the primitive and required properties that are not a constructor's, which Jackson checks
  * @param writtenNames the fields that Jackson writes for the class, even if it does not read them
+ * @param typeProperty the field with the class's type id, or null
  */
 record BeanFields(
         Class<?> valueClass,
         boolean isArray,
         List<SettableBeanProperty> properties,
         List<SettableBeanProperty> mandatoryProperties,
-        Set<String> writtenNames) {
+        Set<String> writtenNames,
+        @Nullable String typeProperty) {
     static BeanFields listFields(BeanDeserializerBase deserializer, DeserializationContext context) {
         DeserializationConfig config = context.getConfig();
         BeanDescription description = config.introspect(deserializer.getValueType());
@@ -75,7 +78,17 @@ record BeanFields(
                         || deserializer instanceof BeanAsArrayBuilderDeserializer,
                 properties,
                 mandatory,
-                listWrittenNames(description, readable));
+                listWrittenNames(description, readable),
+                findTypeProperty(description.getClassInfo().getAnnotation(JsonTypeInfo.class)));
+    }
+
+    /** Returns null unless {@code typeInfo} puts a type id among the fields of the object itself. */
+    static @Nullable String findTypeProperty(@Nullable JsonTypeInfo typeInfo) {
+        return typeInfo != null
+                        && (typeInfo.include() == JsonTypeInfo.As.PROPERTY
+                                || typeInfo.include() == JsonTypeInfo.As.EXISTING_PROPERTY)
+                ? JsonShape.getTypeProperty(typeInfo)
+                : null;
     }
 
     /** A class must read what it writes, so a property that its own JSON may lack is optional. */

@@ -1,8 +1,10 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -11,6 +13,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,13 +48,39 @@ final class FieldNameCheck extends DelegatingDeserializer {
     /** Is set on first use, when Jackson has resolved the properties. Threads that race compute equal values. */
     private transient volatile @Nullable BeanFields fields;
 
+    /** The field with a type id that the enclosing property declares, or null. */
+    private final @Nullable String typeProperty;
+
+    private final boolean isUnwrapped;
+
     FieldNameCheck(JsonDeserializer<?> delegate) {
+        this(delegate, null, false);
+    }
+
+    private FieldNameCheck(JsonDeserializer<?> delegate, @Nullable String typeProperty, boolean isUnwrapped) {
         super(delegate);
+        this.typeProperty = typeProperty;
+        this.isUnwrapped = isUnwrapped;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-        return new FieldNameCheck(delegate);
+        return new FieldNameCheck(delegate, typeProperty, isUnwrapped);
+    }
+
+    @Override
+    public JsonDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty property)
+            throws JsonMappingException {
+        JsonDeserializer<?> contextual = super.createContextual(context, property);
+        String name = property == null ? null : BeanFields.findTypeProperty(property.getAnnotation(JsonTypeInfo.class));
+        return name == null ? contextual : new FieldNameCheck(contextual.getDelegatee(), name, isUnwrapped);
+    }
+
+    @Override
+    public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer transformer) {
+        JsonDeserializer<?> unwrapping = _delegatee.unwrappingDeserializer(transformer);
+        // The caller recognizes by identity a class that cannot be unwrapped.
+        return unwrapping == _delegatee ? this : new FieldNameCheck(unwrapping, typeProperty, true);
     }
 
     @Override
@@ -100,7 +129,9 @@ final class FieldNameCheck extends DelegatingDeserializer {
         while (ignoredNames.size() > outerCount) {
             String name = ignoredNames.remove(ignoredNames.size() - 1);
             for (SettableBeanProperty property : declared.properties()) {
-                if (isComplete && mayReplace(name, property, declared, context) && !isPresent(property, parser)) {
+                if (isComplete
+                        && mayReplace(name, property, declared, context)
+                        && isMissing(property, declared, parser)) {
                     throw new RefusedValueException(
                             parser,
                             "the field '%s' is missing, and the unknown field '%s' seems to replace it"
@@ -108,12 +139,23 @@ final class FieldNameCheck extends DelegatingDeserializer {
                 }
             }
         }
+        // Jackson writes no field for an unwrapped object that is null.
+        if (isUnwrapped && declared.properties().stream().noneMatch(property -> isPresent(property, parser))) {
+            return bean;
+        }
         for (SettableBeanProperty property : declared.mandatoryProperties()) {
-            if (isComplete && !isPresent(property, parser)) {
+            if (isComplete && isMissing(property, declared, parser)) {
                 checkOptional(property, parser, context);
             }
         }
         return bean;
+    }
+
+    /** Jackson consumes and checks a type id before {@code parser} sees the object. */
+    private boolean isMissing(SettableBeanProperty property, BeanFields declared, FieldTracker parser) {
+        return !isPresent(property, parser)
+                && !property.getName().equals(typeProperty)
+                && !property.getName().equals(declared.typeProperty());
     }
 
     private boolean isPresent(SettableBeanProperty property, FieldTracker parser) {

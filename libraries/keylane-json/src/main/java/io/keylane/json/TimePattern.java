@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** Matches text strictly against a declared pattern. Jackson's own parsing turns 31 February into another day. */
 record TimePattern(String pattern, Predicate<String> matcher) {
     private static final Pattern SHORT_FRACTION = Pattern.compile(":\\d\\d[.,]\\d\\d?(?!\\d)");
+    private static final Pattern QUOTED_TEXT = Pattern.compile("'[^']*'");
+
+    /** A single X parses only the hours of an offset, which is exact if the minutes are zero. */
+    private static final Pattern WHOLE_HOUR_OFFSET = Pattern.compile("([+-]\\d\\d):?00$");
 
     /** Returns null if neither {@code format} nor the mapper has a pattern for {@code timeClass}. */
     static @Nullable TimePattern findPattern(Class<?> timeClass, Value format, DeserializationContext context) {
@@ -39,8 +43,17 @@ record TimePattern(String pattern, Predicate<String> matcher) {
         }
         dates.setTimeZone(format.hasTimeZone() ? format.getTimeZone() : context.getTimeZone());
         dates.setLenient(false);
-        return createPattern(
-                format.withPattern(dates.toPattern()), text -> matchDateFormat((SimpleDateFormat) dates.clone(), text));
+        String letters = QUOTED_TEXT.matcher(dates.toPattern()).replaceAll("'");
+        boolean endsWithHours = letters.endsWith("X") && !letters.endsWith("XX");
+        Predicate<String> matcher = text -> matchDateFormat(
+                (SimpleDateFormat) dates.clone(),
+                endsWithHours ? WHOLE_HOUR_OFFSET.matcher(text).replaceFirst("$1") : text);
+        if (letters.contains("Y") && !letters.contains("w")) {
+            // With a week-based year, the parser ignores the month and the day.
+            String description = dates.toPattern() + ", in which Y is the week-based year; a calendar date needs y";
+            return createPattern(format.withPattern(description), text -> false);
+        }
+        return createPattern(format.withPattern(dates.toPattern()), matcher);
     }
 
     private static TimePattern createPattern(Value format, Predicate<String> matcher) {

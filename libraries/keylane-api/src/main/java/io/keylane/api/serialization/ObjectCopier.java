@@ -10,10 +10,10 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Attr;
@@ -47,20 +49,64 @@ public final class ObjectCopier {
         }
     };
 
+    /** Abandons a copy that nests more objects than its thread's stack may hold. */
+    private static final class DepthLimitException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        DepthLimitException() {
+            super(null, null, false, false);
+        }
+    }
+
+    private static final int CALLER_DEPTH_LIMIT = 400;
+    private static final int LARGE_STACK_DEPTH_LIMIT = 200_000;
+
+    /** Only the pages in use take memory. */
+    private static final long LARGE_STACK_BYTES = 256L << 20;
+
     /** Keeps cycles and shared references within the graph. */
     private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>(4);
 
-    private ObjectCopier() {}
+    private int remainingDepth;
+
+    private ObjectCopier(int depthLimit) {
+        this.remainingDepth = depthLimit;
+    }
 
     /** Returns whether {@link #copyIfMutable} returns each object of exactly this class as it is. */
     public static boolean isShared(Class<?> type) {
         return PLANS.get(type).isShared();
     }
 
-    @SuppressWarnings("unchecked") // A copy has the class, or else the collection interfaces, of its original.
     public static <T> T copyIfMutable(T value) {
         try {
-            return isShared(value.getClass()) ? value : (T) Objects.requireNonNull(new ObjectCopier().copyValue(value));
+            return isShared(value.getClass()) ? value : copyGraph(value, CALLER_DEPTH_LIMIT);
+        } catch (DepthLimitException tooDeep) {
+            return copyOnLargeStack(value);
+        }
+    }
+
+    private static <T> T copyOnLargeStack(T value) {
+        try {
+            return CompletableFuture.supplyAsync(
+                            () -> copyGraph(value, LARGE_STACK_DEPTH_LIMIT),
+                            task -> new Thread(null, task, "keylane-deep-copy", LARGE_STACK_BYTES).start())
+                    .join();
+        } catch (CompletionException exception) {
+            if (exception.getCause() instanceof DepthLimitException) {
+                String reason = "it nests more than %d objects".formatted(LARGE_STACK_DEPTH_LIMIT);
+                throw CopyPlan.createRefusal(value.getClass(), reason, null);
+            } else if (exception.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+        }
+    }
+
+    @SuppressWarnings("unchecked") // A copy has the class, or else the collection interfaces, of its original.
+    private static <T> T copyGraph(T value, int depthLimit) {
+        try {
+            return (T) Objects.requireNonNull(new ObjectCopier(depthLimit).copyValue(value));
         } catch (ReflectiveOperationException exception) {
             throw CopyPlan.createRefusal(value.getClass(), "a constructor or clone method failed", exception);
         }
@@ -71,7 +117,14 @@ public final class ObjectCopier {
             return value;
         }
         Object copy = copies.get(value);
-        return copy != null ? copy : registerCopy(value, createCopy(value, PLANS.get(value.getClass())));
+        if (copy != null) {
+            return copy;
+        } else if (--remainingDepth < 0) {
+            throw new DepthLimitException();
+        }
+        copy = createCopy(value, PLANS.get(value.getClass()));
+        remainingDepth++;
+        return registerCopy(value, copy);
     }
 
     private Object createCopy(Object value, CopyPlan plan) throws ReflectiveOperationException {
@@ -165,8 +218,7 @@ public final class ObjectCopier {
         }
         var copy = (Collection<Object>) createContainer(collection, subclassFields);
         if (replaceWithCopies(elements) || findCloneMethod(collection) == null) {
-            copy.clear();
-            Collections.addAll(copy, elements);
+            ContainerFiller.replaceElements(copy, elements);
         }
         return copy;
     }
@@ -181,10 +233,7 @@ public final class ObjectCopier {
         if (!replaceWithCopies(values) && !hasMutableKey && (isUnmodifiable(map) || findCloneMethod(map) != null)) {
             return isUnmodifiable(map) ? map : copy;
         }
-        copy.clear();
-        for (int index = 0; index < keys.length; index++) {
-            copy.put(keys[index], values[index]);
-        }
+        ContainerFiller.replaceEntries(copy, keys, values);
         return copy;
     }
 
@@ -229,6 +278,10 @@ public final class ObjectCopier {
 
     private static Optional<Method> lookUpCloneMethod(Class<?> valueClass) {
         Class<?> type = CopyPlan.findJdkClass(valueClass);
+        if (type == LinkedList.class && valueClass != type) {
+            // Its clone method calls the subclass's add method, while the fields are still those of the original.
+            return Optional.empty();
+        }
         while (!Modifier.isPublic(type.getModifiers()) || !type.getModule().isExported(type.getPackageName())) {
             type = type.getSuperclass();
         }

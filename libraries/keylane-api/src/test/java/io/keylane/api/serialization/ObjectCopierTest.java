@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,6 +66,83 @@ class ObjectCopierTest {
     @SuppressWarnings("serial")
     private static final class TaggedMap extends ConcurrentHashMap<String, String> {
         final ArrayList<String> tags = new ArrayList<>();
+    }
+
+    @SuppressWarnings({"serial", "JdkObsolete"})
+    private static final class CountingList extends LinkedList<int[]> {
+        final int[] total = {0};
+
+        @Override
+        public boolean add(int[] element) {
+            total[0] += element[0];
+            return super.add(element);
+        }
+    }
+
+    @SuppressWarnings("serial")
+    private static final class CountingDeque extends ArrayDeque<int[]> {
+        int total;
+
+        @Override
+        public void addLast(int[] element) {
+            total += element[0];
+            super.addLast(element);
+        }
+    }
+
+    @SuppressWarnings("serial")
+    private static final class CountingMap extends HashMap<String, int[]> {
+        int total;
+
+        @Override
+        public int[] put(String key, int[] value) {
+            total += value[0];
+            return super.put(key, value);
+        }
+
+        @Override
+        public void clear() {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @Test
+    void fillsCollectionSubclassWithoutItsOverrides() {
+        var list = new CountingList();
+        var deque = new CountingDeque();
+        var map = new CountingMap();
+        int[] element = {250};
+        list.add(element);
+        deque.add(element);
+        map.put("a", element);
+
+        CountingList listCopy = ObjectCopier.copyIfMutable(list);
+        CountingDeque dequeCopy = ObjectCopier.copyIfMutable(deque);
+        CountingMap mapCopy = ObjectCopier.copyIfMutable(map);
+        element[0] = 0;
+
+        assertThat(List.of(list.total[0], listCopy.total[0], dequeCopy.total, mapCopy.total))
+                .containsOnly(250);
+        assertThat(listCopy).containsExactly(new int[] {250});
+        assertThat(dequeCopy).containsExactly(new int[] {250});
+        assertThat(mapCopy.values()).containsExactly(new int[] {250});
+    }
+
+    @Test
+    void copiesLongChainOfObjects() {
+        Node head = new Node("0");
+        for (int index = 1; index < 20_000; index++) {
+            Node node = new Node(Integer.toString(index));
+            node.next = head;
+            head = node;
+        }
+
+        Node copy = ObjectCopier.copyIfMutable(head);
+
+        for (Node node = head; node != null; node = node.next, copy = copy.next) {
+            assertThat(copy.tags).isNotSameAs(node.tags).isEqualTo(node.tags);
+        }
+        assertThat(copy).isNull();
     }
 
     @Test
