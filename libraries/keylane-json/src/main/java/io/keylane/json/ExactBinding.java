@@ -41,6 +41,7 @@ final class ExactBinding extends BeanDeserializerModifier {
                         .setDeserializerModifier(new ExactBinding())
                         .setSerializerModifier(new LegacyTimes())
                         .addDeserializer(Number.class, new UntypedNumberDeserializer()))
+                .addModule(new SimpleModule(ZonedPatterns.class.getName()).setSerializerModifier(new ZonedPatterns()))
                 .addHandler(new FieldNameCheck.Collector())
                 // A lenient format reads 2026-02-31 as 2026-03-03.
                 .defaultDateFormat(new StdDateFormat().withLenient(false))

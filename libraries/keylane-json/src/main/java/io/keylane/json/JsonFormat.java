@@ -245,7 +245,11 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         // Equal trees may have their fields in any order. Only an annotated format is known to be stored that way.
         boolean sortsTrees = KeyFormats.isAnnotated(storedFormat) && !KeyFormats.hasReleasedBytes(storedFormat);
         return new JsonFormat<>(
-                this, sortsTrees ? keyWriter.with(JsonNodeFeature.WRITE_PROPERTIES_SORTED) : keyWriter, null);
+                this,
+                sortsTrees
+                        ? keyWriter.with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                        : keyWriter.withAttribute(ZonedPatterns.KEEPS_JACKSON_TEXT, true),
+                null);
     }
 
     @Override

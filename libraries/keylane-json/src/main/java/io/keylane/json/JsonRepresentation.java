@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -22,6 +23,7 @@ import io.keylane.api.serialization.FormatAnnotations;
 import java.text.SimpleDateFormat;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -103,9 +105,45 @@ final class JsonRepresentation {
             return annotateTime(shape, type, format);
         }
         shape = annotateIfPresent(shape, "type-id", describeTypeId(type, description, member));
-        return type.isPrimitive() || JsonShape.isLibraryClass(type.getRawClass())
-                ? shape
-                : annotateClass(shape, type, format);
+        if (type.isPrimitive() || JsonShape.isLibraryClass(type.getRawClass())) {
+            return shape;
+        }
+        shape = annotateClass(shape, type, format);
+        return isKey ? annotateIfPresent(shape, "ignored", describeIgnoredProperties(type, member)) : shape;
+    }
+
+    String annotateTypeName(String shape, String typeName) {
+        return isKey ? annotateIfPresent(shape, "type-name", typeName) : shape;
+    }
+
+    /** Names the properties that the structure lists, but Jackson does not write. */
+    private String describeIgnoredProperties(JavaType type, @Nullable AnnotatedMember member) {
+        BeanDescription description = config.introspect(type);
+        AnnotationIntrospector introspector = config.getAnnotationIntrospector();
+        if (Objects.equals(introspector.isIgnorableType(description.getClassInfo()), true)) {
+            return "*";
+        }
+        Set<String> ignoredNames = new HashSet<>();
+        var ignorals = config.getDefaultPropertyIgnorals(type.getRawClass(), description.getClassInfo());
+        if (ignorals != null) {
+            ignoredNames.addAll(ignorals.findIgnoredForSerialization());
+        }
+        if (member != null) {
+            ignoredNames.addAll(
+                    introspector.findPropertyIgnoralByName(config, member).findIgnoredForSerialization());
+        }
+        List<Set<String>> includedNames = Stream.<Annotated>of(description.getClassInfo(), member)
+                .filter(Objects::nonNull)
+                .map(target ->
+                        introspector.findPropertyInclusionByName(config, target).getIncluded())
+                .filter(Objects::nonNull)
+                .toList();
+        return description.findProperties().stream()
+                .filter(BeanPropertyDefinition::couldSerialize)
+                .map(BeanPropertyDefinition::getName)
+                .filter(name ->
+                        ignoredNames.contains(name) || includedNames.stream().anyMatch(names -> !names.contains(name)))
+                .collect(Collectors.joining("+"));
     }
 
     private String annotateClass(String shape, JavaType type, Value format) {

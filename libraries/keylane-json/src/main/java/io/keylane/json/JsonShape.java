@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a type as the structure of a {@link ResolvingFormat}. It names a class only if the JSON does. */
 final class JsonShape {
+    private static final Set<JsonTypeInfo.Id> NAMING_IDS = Set.of(
+            JsonTypeInfo.Id.CLASS, JsonTypeInfo.Id.MINIMAL_CLASS, JsonTypeInfo.Id.NAME, JsonTypeInfo.Id.SIMPLE_NAME);
+
     private final ObjectMapper mapper;
     private final List<JavaType> enclosingTypes = new ArrayList<>();
     private boolean hasSet;
@@ -85,10 +88,44 @@ final class JsonShape {
 
     /** {@code member} is the property of that type, whose annotations may list subtypes. */
     private String describeShape(JavaType type, @Nullable AnnotatedMember member) {
+        String shape = describeShapeWithoutTypeName(type, member);
+        return representation == null ? shape : representation.annotateTypeName(shape, findTypeName(type, member));
+    }
+
+    /** The name of a subtype is already that of its entry in the structure. */
+    private String describeShapeWithoutTypeName(JavaType type, @Nullable AnnotatedMember member) {
         String shape = describeStructure(type, member);
         return representation == null || type.isReferenceType()
                 ? shape
                 : representation.annotateType(shape, type, member);
+    }
+
+    /** Returns the type id of an object of exactly {@code type}, or an empty string if it has no known one. */
+    private String findTypeName(JavaType type, @Nullable AnnotatedMember member) {
+        JsonTypeInfo typeInfo = findTypeInfo(type, member);
+        if (typeInfo == null
+                || !NAMING_IDS.contains(typeInfo.use())
+                || !ClassUtil.isConcrete(type.getRawClass())
+                || isLibraryClass(type.getRawClass())) {
+            return "";
+        }
+        NamedType namedType = mapper
+                .getSubtypeResolver()
+                .collectAndResolveSubtypesByClass(mapper.getSerializationConfig(), member, type)
+                .stream()
+                .filter(subtype -> type.hasRawClass(subtype.getType()))
+                .findFirst()
+                .orElseGet(() -> new NamedType(type.getRawClass()));
+        return getTypeId(namedType, typeInfo);
+    }
+
+    private @Nullable JsonTypeInfo findTypeInfo(JavaType type, @Nullable AnnotatedMember member) {
+        return member != null && member.hasAnnotation(JsonTypeInfo.class)
+                ? member.getAnnotation(JsonTypeInfo.class)
+                : mapper.getSerializationConfig()
+                        .introspectClassAnnotations(type)
+                        .getClassInfo()
+                        .getAnnotation(JsonTypeInfo.class);
     }
 
     private String describeStructure(JavaType type, @Nullable AnnotatedMember member) {
@@ -123,10 +160,7 @@ final class JsonShape {
 
     private Stream<String> describeSubtypes(JavaType type, @Nullable AnnotatedMember member) {
         var config = mapper.getSerializationConfig();
-        var classInfo = config.introspectClassAnnotations(type).getClassInfo();
-        JsonTypeInfo typeInfo = member != null && member.hasAnnotation(JsonTypeInfo.class)
-                ? member.getAnnotation(JsonTypeInfo.class)
-                : classInfo.getAnnotation(JsonTypeInfo.class);
+        JsonTypeInfo typeInfo = findTypeInfo(type, member);
         if (typeInfo == null) {
             return Stream.empty();
         }
@@ -143,7 +177,7 @@ final class JsonShape {
                         && type.isTypeOrSuperTypeOf(subtype.getType())
                         && ClassUtil.isConcrete(subtype.getType()))
                 .map(subtype -> Layout.SUBTYPE_PREFIX + ResolvingFormat.escapeName(getTypeId(subtype, typeInfo)) + ":"
-                        + describeShape(mapper.constructType(subtype.getType()), null))
+                        + describeShapeWithoutTypeName(mapper.constructType(subtype.getType()), null))
                 .sorted();
     }
 

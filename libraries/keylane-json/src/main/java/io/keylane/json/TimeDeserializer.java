@@ -158,7 +158,19 @@ final class TimeDeserializer extends DelegatingDeserializer {
         try {
             return time == null ? _delegatee.deserialize(input, context) : time;
         } catch (MismatchedInputException quotesValue) {
+            if (isStored && pattern != null && timeClass == ZonedDateTime.class) {
+                return parseIsoText(parser, pattern);
+            }
             throw createRefusal(timeClass, pattern, parser);
+        }
+    }
+
+    /** Release 0.2.0 stored a {@code ZonedDateTime} as ISO 8601 text despite its pattern. */
+    private static ZonedDateTime parseIsoText(JsonParser parser, TimePattern pattern) throws IOException {
+        try {
+            return ZonedDateTime.parse(parser.getValueAsString(""));
+        } catch (DateTimeParseException quotesValue) {
+            throw createRefusal(ZonedDateTime.class, pattern, parser);
         }
     }
 

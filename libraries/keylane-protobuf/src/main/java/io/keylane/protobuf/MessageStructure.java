@@ -20,20 +20,22 @@ import java.util.stream.Stream;
 final class MessageStructure {
     private MessageStructure() {}
 
-    static String describeMessage(Descriptor root, Comparator<FieldDescriptor> fieldOrder) {
+    /** For a key, it ignores the order of the declarations, and adds what changes only the bytes. */
+    static String describeMessage(Descriptor root, boolean isKey) {
         Map<String, String> recordsByName = new TreeMap<>();
-        addMessage(root, fieldOrder, recordsByName);
+        addMessage(root, isKey, recordsByName);
         return FormatAnnotations.markRoot(
                 joinFields(recordsByName.entrySet().stream().map(entry -> entry.getKey() + ":" + entry.getValue())));
     }
 
-    private static void addMessage(
-            Descriptor message, Comparator<FieldDescriptor> fieldOrder, Map<String, String> recordsByName) {
+    private static void addMessage(Descriptor message, boolean isKey, Map<String, String> recordsByName) {
+        Comparator<FieldDescriptor> fieldOrder =
+                Comparator.comparingInt(isKey ? FieldDescriptor::getNumber : FieldDescriptor::getIndex);
         String record =
                 joinFields(message.getFields().stream().sorted(fieldOrder).map(field -> "%d:%s%s,%s:number-%d"
                         .formatted(
                                 field.getNumber(),
-                                describeField(field),
+                                isKey ? describeKeyField(field) : describeField(field),
                                 field.isRequired() ? "!" : "",
                                 field.getName(),
                                 field.getNumber())));
@@ -42,7 +44,7 @@ final class MessageStructure {
         }
         for (FieldDescriptor field : message.getFields()) {
             if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
-                addMessage(field.getMessageType(), fieldOrder, recordsByName);
+                addMessage(field.getMessageType(), isKey, recordsByName);
             } else if (field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
                 recordsByName.put(
                         field.getEnumType().getFullName(),
@@ -50,6 +52,15 @@ final class MessageStructure {
                                 .map(constant -> constant.getName() + ":number-" + constant.getNumber())));
             }
         }
+    }
+
+    /** A field with presence is written even if it is set to its default. */
+    private static String describeKeyField(FieldDescriptor field) {
+        String type = describeField(field);
+        if (field.isPacked()) {
+            return FormatAnnotations.annotateType(type, "packed", "true");
+        }
+        return field.hasPresence() ? FormatAnnotations.annotateType(type, "presence", "true") : type;
     }
 
     private static String describeField(FieldDescriptor field) {

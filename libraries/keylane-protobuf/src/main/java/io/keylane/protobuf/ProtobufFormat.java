@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -17,10 +16,8 @@ import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.VersionedSerializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToIntFunction;
 
 /** Converts messages to the Protocol Buffers wire format, without a length or other framing, and back. */
 public final class ProtobufFormat<T extends Message> implements Serializer<T> {
@@ -76,17 +73,17 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
     /** Describes the fields, so that a change which would misread stored values is refused at start. */
     @Override
     public String getValueFormat() {
-        return describeFormat(FieldDescriptor::getIndex);
+        return describeFormat(false);
     }
 
     /** The order of the declarations does not change a key's bytes. */
     @Override
     public String getKeyFormat() {
-        return describeFormat(FieldDescriptor::getNumber);
+        return describeFormat(true);
     }
 
-    private String describeFormat(ToIntFunction<FieldDescriptor> fieldOrder) {
-        String structure = MessageStructure.describeMessage(descriptor, Comparator.comparingInt(fieldOrder));
+    private String describeFormat(boolean isKey) {
+        String structure = MessageStructure.describeMessage(descriptor, isKey);
         return new ResolvingFormat(getFormat(), structure, ResolvingFormat.NUMBERED_FIELDS).toFormat();
     }
 

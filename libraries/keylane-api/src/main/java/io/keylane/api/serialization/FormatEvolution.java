@@ -6,8 +6,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from two format names alone whether a job can read stored values. Only the format of a record serializer and a
- * {@link ResolvingFormat} can change.
+ * Decides from two format names alone whether a job can read stored values. Only the format of a record serializer, a
+ * {@link ResolvingFormat} and a {@link CompositeFormat} can change.
  */
 public final class FormatEvolution {
     private FormatEvolution() {}
@@ -16,6 +16,13 @@ public final class FormatEvolution {
     public static @Nullable String findConflict(String storedFormat, String declaredFormat) {
         if (storedFormat.equals(declaredFormat)) {
             return null;
+        }
+        CompositeFormat declaredComposite = CompositeFormat.parseFormat(declaredFormat);
+        CompositeFormat storedComposite = CompositeFormat.parseFormat(storedFormat);
+        if (declaredComposite != null) {
+            return declaredComposite.findConflict(storedFormat);
+        } else if (storedComposite != null) {
+            return findConflict(storedComposite.format(), declaredFormat);
         }
         try {
             ResolvingFormat stored = ResolvingFormat.parseFormat(storedFormat);

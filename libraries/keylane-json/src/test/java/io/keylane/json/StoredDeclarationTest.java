@@ -1,0 +1,88 @@
+package io.keylane.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.keylane.api.serialization.KeyFormats;
+import io.keylane.api.serialization.Serializer;
+import java.time.ZonedDateTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Jackson annotations that determine the bytes of stored keys and values. */
+class StoredDeclarationTest {
+    record Visit(
+            @com.fasterxml.jackson.annotation.JsonFormat(pattern = "dd.MM.yyyy HH:mm XXX")
+            ZonedDateTime time) {}
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+    interface Account {}
+
+    @JsonTypeName("card")
+    record Card(String number, String issuer) implements Account {}
+
+    @JsonTypeName("card")
+    @JsonIgnoreProperties("unknown")
+    record RenamedCard(String number, String issuer) implements Account {}
+
+    record UnnamedCard(String number, String issuer) implements Account {}
+
+    @JsonTypeName("card")
+    @JsonIgnoreProperties("issuer")
+    record IgnoringCard(String number, String issuer) implements Account {}
+
+    record Holder(Card card) {}
+
+    record IgnoringHolder(@JsonIgnoreProperties("issuer") Card card) {}
+
+    record IncludingHolder(@JsonIncludeProperties("number") Card card) {}
+
+    private static final JsonFormat<Visit> FORMAT = JsonFormat.forClass(Visit.class);
+    private static final Visit VISIT = new Visit(ZonedDateTime.parse("2026-01-02T03:04+01:00[Europe/Paris]"));
+    private static final String PATTERN_JSON = "{\"time\":\"02.01.2026 03:04 +01:00\"}";
+    private static final String ISO_JSON = "{\"time\":\"2026-01-02T03:04:00+01:00[Europe/Paris]\"}";
+
+    @Test
+    void writesZonedTimeWithItsPatternAndReadsBothStoredTexts() {
+        Serializer<Visit> state = FORMAT.withFormatHistory(List.of(FORMAT.getValueFormat()));
+
+        assertThat(FORMAT.toJson(VISIT)).isEqualTo(PATTERN_JSON);
+        assertThat(state.fromBytes(state.toBytes(VISIT)).time()).isEqualTo(VISIT.time());
+        assertThat(state.fromBytes(ISO_JSON.getBytes(UTF_8))).isEqualTo(VISIT);
+    }
+
+    @Test
+    void keepsZonedKeyBytesOfEachRelease() {
+        String format = FORMAT.getKeyFormat();
+        Serializer<Visit> secondRelease = FORMAT.withStoredKeyFormat(KeyFormats.withSecondReleaseBytes(format));
+
+        assertThat(FORMAT.withStoredKeyFormat(KeyFormats.withFirstReleaseBytes(format))
+                        .toBytes(VISIT))
+                .asString(UTF_8)
+                .isEqualTo(PATTERN_JSON);
+        assertThat(secondRelease.toBytes(VISIT)).asString(UTF_8).isEqualTo(ISO_JSON);
+        assertThat(secondRelease.fromBytes(ISO_JSON.getBytes(UTF_8))).isEqualTo(VISIT);
+        assertThat(FORMAT.withStoredKeyFormat(format).toBytes(VISIT))
+                .asString(UTF_8)
+                .isEqualTo(PATTERN_JSON);
+    }
+
+    @Test
+    void refusesKeyWithAnotherTypeIdOrOtherWrittenProperties() {
+        assertThat(areEquivalentKeys(Card.class, RenamedCard.class)).isTrue();
+        assertThat(areEquivalentKeys(Card.class, UnnamedCard.class)).isFalse();
+        assertThat(areEquivalentKeys(Card.class, IgnoringCard.class)).isFalse();
+        assertThat(areEquivalentKeys(Holder.class, IgnoringHolder.class)).isFalse();
+        assertThat(areEquivalentKeys(Holder.class, IncludingHolder.class)).isFalse();
+    }
+
+    private static boolean areEquivalentKeys(Class<?> storedClass, Class<?> declaredClass) {
+        return KeyFormats.areEquivalent(
+                JsonFormat.forClass(storedClass).getKeyFormat(),
+                JsonFormat.forClass(declaredClass).getKeyFormat());
+    }
+}
