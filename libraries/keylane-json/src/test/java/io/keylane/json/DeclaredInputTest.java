@@ -99,7 +99,7 @@ class DeclaredInputTest {
 
     static final class Unwrapping {
         @JsonUnwrapped(prefix = "x_")
-        public Setters inner;
+        public Fields inner;
 
         @JsonProperty(required = true)
         public String card;
@@ -203,7 +203,7 @@ class DeclaredInputTest {
             "built":{}                                        | 'built.cents': the value is missing
             "built":{"cents":1,"curency":"USD"}               | the unknown field 'curency'
             "positions":[1]                                   | 'positions.credit': the value is missing
-            "unwrapping":{"card":"a"}                         | x_cents': the value is missing
+            "unwrapping":{"card":"a","x_currency":"USD"}      | x_cents': the value is missing
             "unwrapping":{"x_cents":1}                        | 'unwrapping.card': the value is missing
             "event":{"type":"refund"}                         | 'event.cents': the value is missing
             "event":{"parent":{"cents":1},"type":"refund"}    | 'event.cents': the value is missing
