@@ -15,6 +15,7 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.collection.CollectionCache;
+import io.keylane.engine.collection.ScanBudget;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
@@ -71,11 +72,12 @@ public class TrackerBenchmark extends EngineBenchmark {
             0, shards, cache, timers, operatorWatermarks::getExpiryLimit, (epoch, watermark, segments, outbox) -> {});
     private final CountFunction function = new CountFunction();
     private final FunctionServices services = new FunctionServices(
-            new CollectionCache(cache, client, CheckpointId.INITIAL, 0),
+            new CollectionCache(cache, client, CheckpointId.INITIAL, 0, new ScanBudget(0, 0)),
             new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false, new CallSlots()),
             new TaskClock(System::currentTimeMillis),
             operatorWatermarks,
             new RecordCounter(System::currentTimeMillis),
+            Long.MAX_VALUE,
             false);
     private final KeyedExecutor executor = new KeyedExecutor(
             epochs,

@@ -16,6 +16,11 @@ public final class ByteWriter {
     private static final int MAX_VAR_LONG_BYTES = 10;
     private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
+    /** From this size on, the array grows by half, and the small fields that follow one large write do not grow it again. */
+    private static final int LARGE_CAPACITY = 4 << 20;
+
+    private static final long LARGE_SPARE_BYTES = 256 << 10;
+
     private byte[] array;
     private int size;
 
@@ -189,6 +194,9 @@ public final class ByteWriter {
     /** A separate method, so that the compiled code of the callers stays small enough to be inlined. */
     private void growArray(int additionalBytes) {
         int requiredCapacity = Math.addExact(size, additionalBytes);
-        array = Arrays.copyOf(array, Math.max(requiredCapacity, (int) Math.min(MAX_CAPACITY, 2L * array.length)));
+        long capacity = requiredCapacity < LARGE_CAPACITY
+                ? 2L * array.length
+                : Math.max(array.length * 3L / 2, requiredCapacity + LARGE_SPARE_BYTES);
+        array = Arrays.copyOf(array, Math.max(requiredCapacity, (int) Math.min(MAX_CAPACITY, capacity)));
     }
 }

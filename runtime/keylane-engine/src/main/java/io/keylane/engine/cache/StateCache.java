@@ -5,6 +5,8 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
@@ -224,6 +226,21 @@ public final class StateCache {
             }
         }
         return entryCount;
+    }
+
+    /** Returns the bytes that {@link #copyDirtyEntries} would append, by shard. */
+    public Map<Integer, Long> countDirtyBytes(DirtyEntries dirty) {
+        Map<Integer, Long> bytesByShard = new HashMap<>();
+        for (int dirtyIndex = 0; dirtyIndex < dirty.addressCount; dirtyIndex++) {
+            CachePage page = pages.getPage(dirty.addresses[dirtyIndex]);
+            int offset = PageLog.getOffset(dirty.addresses[dirtyIndex]);
+            if (!page.hasFlag(offset, CachePage.OVERWRITTEN)) {
+                int bodyOffset = offset + CachePage.HEADER_BYTES;
+                long entryBytes = (long) Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset;
+                bytesByShard.merge(page.getShard(offset), entryBytes, Long::sum);
+            }
+        }
+        return bytesByShard;
     }
 
     /** Visits the newest version of each entry whose last write is in an epoch that has not completed. */

@@ -38,8 +38,20 @@ record FragmentClient(boolean hasState, EventLoop loop, StateClient client) impl
     @Override
     public void scanEntries(
             int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
+        scanEntries(shard, floor, fromKey, toKey, maxEntryCount, 0, callback);
+    }
+
+    @Override
+    public void scanEntries(
+            int shard,
+            CheckpointId floor,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount,
+            int maxBytes,
+            PageCallback callback) {
         if (hasState) {
-            client.scanEntries(shard, floor, fromKey, toKey, maxEntryCount, callback);
+            client.scanEntries(shard, floor, fromKey, toKey, maxEntryCount, maxBytes, callback);
         } else {
             loop.execute(() -> callback.handlePage(new byte[0], true));
         }

@@ -1,7 +1,7 @@
 package io.keylane.engine.chain;
 
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,11 +15,12 @@ final class SegmentMerger {
         TaskCheckpoint last = parts.get(parts.size() - 1);
         List<Segment> segments = new ArrayList<>();
         for (Segment lastSegment : last.segments()) {
-            ByteWriter entries = new ByteWriter();
+            List<Segment> shardSegments = new ArrayList<>(parts.size());
             for (TaskCheckpoint part : parts) {
-                entries.writeBytes(part.segments().get(segments.size()).entries());
+                shardSegments.add(part.segments().get(segments.size()));
             }
-            segments.add(new Segment(lastSegment.shard(), entries.toByteArray(), lastSegment.outbox()));
+            segments.add(new Segment(
+                    lastSegment.shard(), SegmentBlock.concatenateEntries(shardSegments), lastSegment.outbox()));
         }
         // The last fragment has the lowest watermark, so storage reclaims nothing that any fragment can still read.
 

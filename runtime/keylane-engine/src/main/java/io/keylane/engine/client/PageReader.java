@@ -49,10 +49,23 @@ public final class PageReader {
             byte[] toKey,
             int maxEntryCount,
             StateClient.PageCallback callback) {
+        scanEntries(shard, floor, isPinned, fromKey, toKey, maxEntryCount, 0, callback);
+    }
+
+    /** Reads one page that ends at {@code maxBytes}. */
+    void scanEntries(
+            int shard,
+            CheckpointId floor,
+            boolean isPinned,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount,
+            int maxBytes,
+            StateClient.PageCallback callback) {
         submitRequest(new PageRequest(
                 shard,
                 requestId -> new StorageMessage.ScanRequest(
-                        context.client(), requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount),
+                        context.client(), requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount, maxBytes),
                 response -> {
                     var page = (StorageMessage.ScanResponse) response;
                     callback.handlePage(page.entries(), page.isLast());

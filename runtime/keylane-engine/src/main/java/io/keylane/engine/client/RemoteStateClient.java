@@ -57,7 +57,19 @@ final class RemoteStateClient implements StateClient {
     @Override
     public void scanEntries(
             int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
-        pageReader.scanEntries(shard, floor, false, fromKey, toKey, maxEntryCount, (entries, isLast) -> {
+        scanEntries(shard, floor, fromKey, toKey, maxEntryCount, 0, callback);
+    }
+
+    @Override
+    public void scanEntries(
+            int shard,
+            CheckpointId floor,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount,
+            int maxBytes,
+            PageCallback callback) {
+        pageReader.scanEntries(shard, floor, false, fromKey, toKey, maxEntryCount, maxBytes, (entries, isLast) -> {
             if (!isClosed) {
                 callback.handlePage(entries, isLast);
             }

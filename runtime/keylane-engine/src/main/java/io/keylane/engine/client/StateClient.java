@@ -49,5 +49,17 @@ public interface StateClient {
     void scanEntries(
             int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback);
 
+    /** Also ends the page with the entry that reaches {@code maxBytes}, unless that is 0 or the client has its own bound. */
+    default void scanEntries(
+            int shard,
+            CheckpointId floor,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount,
+            int maxBytes,
+            PageCallback callback) {
+        scanEntries(shard, floor, fromKey, toKey, maxEntryCount, callback);
+    }
+
     void close();
 }

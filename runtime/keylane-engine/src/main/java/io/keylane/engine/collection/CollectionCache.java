@@ -30,7 +30,19 @@ public final class CollectionCache {
     /** Limits the first scans of an attempt, before the size of collections is known. */
     private static final int INITIAL_PAGE_BYTES = 64 << 10;
 
+    private static final int MIN_SCAN_BYTES = 8 << 10;
+    private static final int MAX_SCAN_BYTES = 1 << 20;
+
+    /** A first scan may return this multiple of the average page, and a later one this multiple of its predecessor. */
+    private static final int FIRST_SCAN_FACTOR = 4;
+
+    private static final int NEXT_SCAN_FACTOR = 8;
+
+    /** Bounds the entries of a scan by its bytes, because small entries grow most when they are decoded. */
+    private static final int SCAN_BYTES_PER_ENTRY = MAX_SCAN_BYTES / MAX_SCAN_ENTRY_COUNT;
+
     private final StateCache stateCache;
+    private final ScanBudget scanBudget;
     private final StateClient client;
     private final long budgetBytes;
     private final Map<CollectionId, CollectionView> views = new HashMap<>();
@@ -53,7 +65,9 @@ public final class CollectionCache {
     private long scaledAveragePageBytes = INITIAL_PAGE_BYTES * PAGE_AVERAGE_WEIGHT;
     private boolean keepsExpiredEntries;
 
-    public CollectionCache(StateCache stateCache, StateClient client, CheckpointId parent, long budgetBytes) {
+    public CollectionCache(
+            StateCache stateCache, StateClient client, CheckpointId parent, long budgetBytes, ScanBudget scanBudget) {
+        this.scanBudget = scanBudget;
         this.stateCache = stateCache;
         this.client = client;
         this.budgetBytes = budgetBytes;
@@ -68,13 +82,24 @@ public final class CollectionCache {
         }
     }
 
-    /** Starts to load a collection of which nothing is known. Returns the expected size of that scan, or 0 without one. */
+    public ScanBudget getScanBudget() {
+        return scanBudget;
+    }
+
+    /**
+     * Starts to load a collection of which nothing is known, if the {@link ScanBudget} allows that. Returns the expected size of
+     * its first scan, or 0 if it is loaded.
+     */
     public long prefetchEntries(CollectionId id, int entryCount) {
         CollectionView view = getView(id);
         if (view.isLoaded()) {
             return 0;
         }
-        startScan(view, CollectionView.FIRST_KEY, entryCount);
+        if (scanBudget.hasFreeBytes()) {
+            startScan(view, CollectionView.FIRST_KEY, entryCount, 0);
+        } else {
+            removeIfUnused(view);
+        }
         return scaledAveragePageBytes / PAGE_AVERAGE_WEIGHT;
     }
 
@@ -108,8 +133,12 @@ public final class CollectionCache {
         return views.computeIfAbsent(id, CollectionView::new);
     }
 
-    /** Loads entries from {@code key} on, which is outside the loaded range. No scan may be outstanding. */
-    void startScan(CollectionView view, byte[] key, int entryCount) {
+    /**
+     * Loads entries from {@code key} on, which is outside the loaded range. No scan may be outstanding.
+     *
+     * @param knownPageBytes the size of an earlier page of the collection, or 0
+     */
+    void startScan(CollectionView view, byte[] key, int entryCount, int knownPageBytes) {
         boolean isSequential = Arrays.equals(key, view.getToKey());
         if (!isSequential || view.getByteCount() > getMaxViewBytes() / 2) {
             loadedBytes -= view.getByteCount();
@@ -118,11 +147,24 @@ public final class CollectionCache {
         }
         int grownCount = isSequential ? 2 * view.scanEntryCount : MIN_SCAN_ENTRY_COUNT;
         view.scanEntryCount = Math.min(MAX_SCAN_ENTRY_COUNT, Math.max(grownCount, entryCount));
-        scanNextPage(view, view.scanEntryCount);
+        long expectedBytes = Math.max(
+                FIRST_SCAN_FACTOR * scaledAveragePageBytes / PAGE_AVERAGE_WEIGHT,
+                NEXT_SCAN_FACTOR * (long) Math.max(knownPageBytes, isSequential ? view.pageBytes : 0));
+        int maxBytes = (int) Math.max(MIN_SCAN_BYTES, Math.min(MAX_SCAN_BYTES, expectedBytes));
+        int maxEntryCount = Math.min(view.scanEntryCount, maxBytes / SCAN_BYTES_PER_ENTRY);
+        // A page has at least one entry, however large that is.
+        long reservedBytes =
+                Math.max(maxBytes, knownPageBytes) + (long) maxEntryCount * CollectionView.ENTRY_OVERHEAD_BYTES;
+        sendScan(view, maxEntryCount, maxBytes, reservedBytes);
     }
 
-    /** Extends the loaded range. No scan may be outstanding. */
+    /** Extends the loaded range of a {@link StoredQueue}, which has its own budget. No scan may be outstanding. */
     void scanNextPage(CollectionView view, int entryCount) {
+        sendScan(view, entryCount, 0, 0);
+    }
+
+    private void sendScan(CollectionView view, int entryCount, int maxBytes, long reservedBytes) {
+        scanBudget.addScanBytes(reservedBytes);
         view.isScanning = true;
         client.scanEntries(
                 view.id.shard,
@@ -130,7 +172,13 @@ public final class CollectionCache {
                 StorageKeys.concatenate(view.id.prefix, Objects.requireNonNull(view.getToKey())),
                 StorageKeys.getPrefixEnd(view.id.prefix),
                 entryCount,
-                (page, isLast) -> handlePage(view, page, isLast));
+                maxBytes,
+                (page, isLast) -> {
+                    scanBudget.addScanBytes(-reservedBytes);
+                    view.isPageOversized = page.length > 2 * reservedBytes;
+                    handlePage(view, page, isLast);
+                    scanBudget.admitWaiters();
+                });
     }
 
     /** Makes {@code change} to the loaded range of {@code view}, and counts its bytes. */
@@ -142,6 +190,8 @@ public final class CollectionCache {
 
     private void handlePage(CollectionView view, byte[] page, boolean isLast) {
         view.isScanning = false;
+        view.pageBytes = page.length;
+        view.scannedBytes += page.length;
         if (view.changeListener == null) {
             scaledAveragePageBytes += page.length - scaledAveragePageBytes / PAGE_AVERAGE_WEIGHT;
         }
@@ -196,7 +246,8 @@ public final class CollectionCache {
 
     private void removeIfUnused(CollectionView view) {
         if (!view.isLoaded() && !view.hasRecentWrites()) {
-            views.remove(view.id);
+            // An unloaded view may still be in the eviction queue when a new one has replaced it.
+            views.remove(view.id, view);
         }
     }
 

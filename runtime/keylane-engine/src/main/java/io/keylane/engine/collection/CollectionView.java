@@ -28,7 +28,7 @@ public final class CollectionView {
     private static final int VIEW_OVERHEAD_BYTES = 320;
 
     /** The heap size of a tree node, a cell and two array headers. */
-    private static final int ENTRY_OVERHEAD_BYTES = 104;
+    static final int ENTRY_OVERHEAD_BYTES = 104;
 
     private record Write(@Nullable Cell cell, long epoch) {}
 
@@ -47,6 +47,14 @@ public final class CollectionView {
 
     /** The size of the last scan. It doubles while a reader goes through the collection. */
     int scanEntryCount;
+
+    /** The size of the last page, and whether it was far above what its scan had reserved. */
+    int pageBytes;
+
+    boolean isPageOversized;
+
+    /** The bytes that scans have loaded and that no reader has accounted for. */
+    long scannedBytes;
 
     /** Runs when the outstanding scan has returned. Only the invocation that owns the key waits. */
     @Nullable
@@ -145,7 +153,8 @@ public final class CollectionView {
         entryBytes += getByteCount(key, cell) - getByteCount(key, oldCell);
     }
 
-    private static int getByteCount(byte[] key, @Nullable Cell cell) {
+    /** Returns the heap size of an entry. */
+    public static int getByteCount(byte[] key, @Nullable Cell cell) {
         return cell == null ? 0 : ENTRY_OVERHEAD_BYTES + key.length + cell.value().length;
     }
 }

@@ -21,6 +21,11 @@ public final class RangeReader {
     private byte[] nextKey;
     private int neededCount;
 
+    /** The size of the last page that this reader has waited for. */
+    private int pageBytes;
+
+    private record Visit(long watermark, ScanBudget.Reservation reservation, Runnable onComplete) {}
+
     public RangeReader(CollectionCache cache, CollectionId id, byte[] fromKey, int neededCount, Visitor visitor) {
         this.cache = cache;
         this.id = id;
@@ -29,15 +34,27 @@ public final class RangeReader {
         this.visitor = visitor;
     }
 
-    /** Returns true if the visit is complete. Otherwise {@code onComplete} runs later, once it is. */
-    public boolean readEntries(long watermark, Runnable onComplete) {
-        if (neededCount == 0) {
-            return true;
-        }
+    /**
+     * Returns true if the visit is complete. Otherwise {@code onComplete} runs later, once it is. The visitor must add what it
+     * keeps to {@code reservation}.
+     */
+    public boolean readEntries(long watermark, ScanBudget.Reservation reservation, Runnable onComplete) {
+        reservation.register();
+        return neededCount == 0 || continueReading(new Visit(watermark, reservation, onComplete), false);
+    }
+
+    /** {@code hasReservedPage} is true if the loaded entries are those for which a scan had reserved memory. */
+    private boolean continueReading(Visit visit, boolean hasReservedPage) {
+        long watermark = visit.watermark();
         CollectionView view = cache.getView(id);
         if (view.droppedExpiry > watermark && !view.isScanning) {
             cache.changeView(view, () -> view.resetRange(null));
         }
+        if (!view.isScanning && !hasReservedPage && !visit.reservation().isAdmitted()) {
+            return awaitAdmission(visit);
+        }
+        visit.reservation().addScannedBytes(view.scannedBytes);
+        view.scannedBytes = 0;
         if (view.droppedExpiry <= watermark && view.reachesKey(nextKey)) {
             visitLoadedEntries(view, watermark);
         }
@@ -45,16 +62,33 @@ public final class RangeReader {
             view.wasRead = true;
             return true;
         }
-        view.scanListener = () -> {
-            if (readEntries(watermark, onComplete)) {
-                onComplete.run();
-            }
-        };
         if (!view.isScanning) {
+            if (!visit.reservation().isAdmitted()) {
+                return awaitAdmission(visit);
+            }
             // Most collections fit into a first page, after which no read of them needs storage.
-            cache.startScan(view, view.isLoaded() ? nextKey : CollectionView.FIRST_KEY, neededCount);
+            cache.startScan(
+                    view,
+                    view.isLoaded() || pageBytes > 0 ? nextKey : CollectionView.FIRST_KEY,
+                    neededCount,
+                    pageBytes);
         }
+        view.scanListener = () -> {
+            pageBytes = view.pageBytes;
+            resumeReading(visit, !view.isPageOversized);
+        };
         return false;
+    }
+
+    private boolean awaitAdmission(Visit visit) {
+        visit.reservation().awaitAdmission(() -> resumeReading(visit, false));
+        return false;
+    }
+
+    private void resumeReading(Visit visit, boolean hasReservedPage) {
+        if (continueReading(visit, hasReservedPage)) {
+            visit.onComplete().run();
+        }
     }
 
     private void visitLoadedEntries(CollectionView view, long watermark) {

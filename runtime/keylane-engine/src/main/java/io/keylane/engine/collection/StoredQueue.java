@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * is written again.
  */
 public final class StoredQueue {
+    private static final int FIRST_SCAN_ENTRY_COUNT = 128;
     private static final int SCAN_ENTRY_COUNT = 1024;
 
     private final CollectionCache cache;
@@ -19,7 +20,8 @@ public final class StoredQueue {
         this.budgetBytes = budgetBytes;
         view = cache.getView(new CollectionId(shard, prefix));
         view.changeListener = onChange;
-        cache.startScan(view, CollectionView.FIRST_KEY, 1);
+        cache.changeView(view, () -> view.resetRange(CollectionView.FIRST_KEY));
+        cache.scanNextPage(view, FIRST_SCAN_ENTRY_COUNT);
     }
 
     /** Returns the first key, or null if there is none or it is not loaded yet. */

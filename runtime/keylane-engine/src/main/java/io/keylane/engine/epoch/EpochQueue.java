@@ -22,6 +22,9 @@ public final class EpochQueue {
     private static final byte[] NO_BYTES = {};
     private static final int MAX_REUSED_WRITER_BYTES = 256 << 10;
 
+    /** A smaller epoch does not justify a second pass over its entries. */
+    private static final int MIN_PRESIZED_EPOCH_BYTES = 8 << 20;
+
     /** Receives each drained epoch, in order, with one segment per shard. */
     public interface DrainListener {
         void handleDrainedEpoch(
@@ -157,8 +160,11 @@ public final class EpochQueue {
     private void stageEpoch(Epoch epoch) {
         stagedEpochs.addLast(new StagedEpoch(epoch.getNumber(), epoch.getByteCount()));
         stagedBytes += epoch.getByteCount();
-        stagedEntryCount += cache.copyDirtyEntries(epoch.getDirtyEntries(), this::getShardWriter);
         stagedEntryCount += epoch.getTimerChanges().writeEntries(this::getShardWriter);
+        if (epoch.getDirtyEntries().getByteCount() >= MIN_PRESIZED_EPOCH_BYTES) {
+            cache.countDirtyBytes(epoch.getDirtyEntries()).forEach(this::presizeShardWriter);
+        }
+        stagedEntryCount += cache.copyDirtyEntries(epoch.getDirtyEntries(), this::getShardWriter);
         byte[] outbox = outboxFilter.apply(epoch.getOutbox().toByteArray());
         spareOutbox = epoch.getOutbox();
         spareOutbox.truncate(0);
@@ -180,16 +186,27 @@ public final class EpochQueue {
         return writer;
     }
 
+    /** Makes the array of a large segment's writer exactly fit it, so that it is neither grown nor copied. */
+    private void presizeShardWriter(int shard, long addedBytes) {
+        if (addedBytes > MAX_REUSED_WRITER_BYTES) {
+            ByteWriter oldWriter = getShardWriter(shard);
+            ByteWriter writer = new ByteWriter(Math.toIntExact(oldWriter.getSize() + addedBytes));
+            writer.writeBytes(oldWriter.getArray(), 0, oldWriter.getSize());
+            shardWriters[shard] = writer;
+        }
+    }
+
     private byte[] takeEntries(int shard) {
         ByteWriter writer = shardWriters[shard];
         if (writer == null || writer.getSize() == 0) {
             return NO_BYTES;
         }
+        if (writer.getSize() > MAX_REUSED_WRITER_BYTES) {
+            shardWriters[shard] = null;
+            return writer.getSize() == writer.getArray().length ? writer.getArray() : writer.toByteArray();
+        }
         byte[] entries = writer.toByteArray();
         writer.truncate(0);
-        if (entries.length > MAX_REUSED_WRITER_BYTES) {
-            shardWriters[shard] = null;
-        }
         return entries;
     }
 }

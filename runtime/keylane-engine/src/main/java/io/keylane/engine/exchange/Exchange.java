@@ -1,5 +1,6 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputWindows;
 import io.keylane.engine.flow.OutputCredits;
 import io.keylane.engine.flow.PendingBytes;
@@ -61,7 +62,10 @@ public final class Exchange {
     private boolean isDueFlushScheduled;
     private boolean isClosed;
 
-    /** {@code outputCreditBytes} is the credit with which each of {@code localTasks} starts, in each flow. */
+    /**
+     * @param outputCreditBytes the credit with which each of {@code localTasks} starts, in each flow
+     * @param maxInitialRecordCount see {@link FlowController#computeInitialBytes}; a peer's first frame corrects its grants
+     */
     public Exchange(
             Environment environment,
             ControlMessage.Assignment assignment,
@@ -70,11 +74,13 @@ public final class Exchange {
             List<? extends ExchangeReceiver> localTasks,
             ExchangeSettings settings,
             int flowCount,
-            long outputCreditBytes) {
+            long outputCreditBytes,
+            long maxInitialRecordCount) {
         this.loop = environment.getMainLoop();
         this.workers = assignment.workers();
         this.settings = settings;
-        this.windows = Stream.generate(() -> new InputWindows(workers.size()))
+        long initialBytes = FlowController.computeInitialBytes(workers.size(), maxInitialRecordCount);
+        this.windows = Stream.generate(() -> new InputWindows(workers.size(), initialBytes))
                 .limit((long) flowCount * localTasks.size())
                 .toList();
         this.workerIndex = workerIndex;
@@ -87,7 +93,7 @@ public final class Exchange {
                 .mapToObj(flowIndex -> new OutputCredits(
                         localTasks.size(),
                         taskCount,
-                        workers.size(),
+                        initialBytes / workers.size(),
                         outputCreditBytes,
                         (localIndex, byteCount) -> localTasks.get(localIndex).grantOutputCredit(flowIndex, byteCount)))
                 .toList();

@@ -1,5 +1,7 @@
 package io.keylane.engine.flow;
 
+import io.keylane.api.Limits;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,10 +14,16 @@ public final class EffectBudget {
     public static final int LARGE_EFFECT_BYTES = 4 << 10;
 
     private final long maxBytes;
+    private final long heapBytes;
     private final int taskCount;
     private final AtomicLong usedBytes = new AtomicLong();
 
     public EffectBudget(long maxBytes, int taskCount) {
+        this(maxBytes, taskCount, Runtime.getRuntime().maxMemory());
+    }
+
+    public EffectBudget(long maxBytes, int taskCount, long heapBytes) {
+        this.heapBytes = heapBytes;
         this.maxBytes = maxBytes;
         this.taskCount = taskCount;
     }
@@ -27,6 +35,21 @@ public final class EffectBudget {
     /** Returns the effects that the unfinished records of one task should have at most. */
     public long getTaskBytes() {
         return maxBytes / taskCount / 4;
+    }
+
+    /** Returns how many records of unknown cost a task can admit if each writes a value of the largest size. */
+    public long getMaxInitialRecordCount() {
+        return maxBytes / taskCount / Limits.MAX_VALUE_BYTES;
+    }
+
+    /** Returns the most state that one record may write. The cache, the segment and a message each hold a copy. */
+    public long getMaxWriteBytes() {
+        return Math.min(Segment.MAX_ENTRIES_BYTES, heapBytes / 4);
+    }
+
+    /** Returns the most memory for the entries of one page request, which its callback decodes into a second copy. */
+    public long getMaxPageBytes() {
+        return heapBytes / 2;
     }
 
     /** Charges {@code byteCount}, which may be negative, and returns the total of all tasks. */

@@ -17,7 +17,7 @@ package io.keylane.engine.flow;
  */
 public final class FlowController {
 
-    /** Each sending worker starts with at least this window at each task. */
+    /** Unless the heap is small, each sending worker starts with at least this window at each task. */
     static final long MIN_WINDOW_BYTES = 2L * PendingBytes.TYPICAL_RECORD_BYTES;
 
     /** The thread's queue never lowers the limit below this, and other queues not below its half. */
@@ -66,18 +66,23 @@ public final class FlowController {
             long shareBytes,
             long blockedCount) {}
 
-    public FlowController(long maxBytes, long epochBytes, DrainBudget drainBudget, int workerCount, long nowNanos) {
+    /** See {@link #computeInitialBytes} for {@code initialBytes}. */
+    public FlowController(long maxBytes, long epochBytes, DrainBudget drainBudget, long initialBytes, long nowNanos) {
         this.maxBytes = maxBytes;
         this.epochBytes = epochBytes;
         this.drainBudget = drainBudget;
         drainTimeNanos = drainBudget.getTargetNanos();
-        initialBytes = computeInitialBytes(workerCount);
+        this.initialBytes = initialBytes;
         growthLimitBytes = initialBytes;
         limitBytes = Math.min(maxBytes, initialBytes);
         lastRoundNanos = nowNanos;
     }
 
-    static long computeInitialBytes(int workerCount) {
+    /** Returns the limit before any record is measured. {@code maxRecordCount} lowers it on a small heap. */
+    public static long computeInitialBytes(int workerCount, long maxRecordCount) {
+        if (maxRecordCount < MIN_QUEUE_BYTES / PendingBytes.TYPICAL_RECORD_BYTES) {
+            return Math.max(workerCount, maxRecordCount) * PendingBytes.TYPICAL_RECORD_BYTES;
+        }
         return Math.max(MIN_QUEUE_BYTES, workerCount * MIN_WINDOW_BYTES);
     }
 

@@ -16,12 +16,12 @@ public final class InputWindows {
     private final RecentShares shares;
     private long limitBytes;
 
-    public InputWindows(int workerCount) {
+    public InputWindows(int workerCount, long initialBytes) {
         receivedBytes = new long[workerCount];
         finishedBytes = new long[workerCount];
         announcedGrants = new long[workerCount];
         shares = new RecentShares(workerCount);
-        limitBytes = FlowController.computeInitialBytes(workerCount);
+        limitBytes = initialBytes;
         Arrays.fill(announcedGrants, limitBytes / workerCount);
     }
 

@@ -31,7 +31,8 @@ public final class OutputCredits {
     private final RecentShares senderShares;
 
     /** Each local task starts with {@code maxCreditBytes}. */
-    public OutputCredits(int localTaskCount, int taskCount, int workerCount, long maxCreditBytes, Listener listener) {
+    public OutputCredits(
+            int localTaskCount, int taskCount, long initialGrantBytes, long maxCreditBytes, Listener listener) {
         this.listener = listener;
         this.maxCreditBytes = maxCreditBytes;
         sentBytes = new long[taskCount];
@@ -39,7 +40,7 @@ public final class OutputCredits {
         shares = new RecentShares(taskCount);
         senderShares = new RecentShares(localTaskCount);
         creditBytes = new long[localTaskCount];
-        Arrays.fill(grants, FlowController.computeInitialBytes(workerCount) / workerCount);
+        Arrays.fill(grants, initialGrantBytes);
         Arrays.fill(creditBytes, maxCreditBytes);
     }
 

@@ -94,7 +94,12 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         writeStateKey(state);
         byte[] prefix = keyWriter.toByteArray();
         if (!getWriteSet().isCleared(prefix)) {
-            getDeferredWork().addClear(new PendingClear(services.collections, getInvocation().key.shard, prefix));
+            getDeferredWork()
+                    .addClear(new PendingClear(
+                            services.collections,
+                            getDeferredWork().getReservation(),
+                            getInvocation().key.shard,
+                            prefix));
         }
         getWriteSet().clearCollection(prefix);
     }
@@ -254,6 +259,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         SizeLimits.checkValueSize("state value", valueWriter.getSize());
         long expiry = state.computeExpiry(value);
         Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, valueWriter.getSize(), expiry);
+        getWriteSet().checkGrowth(services.maxWriteBytes);
     }
 
     private ByteWriter beginEntry() {

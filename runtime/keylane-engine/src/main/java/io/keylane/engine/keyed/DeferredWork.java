@@ -3,6 +3,7 @@ package io.keylane.engine.keyed;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.state.AggregatingState;
+import io.keylane.engine.collection.ScanBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class DeferredWork implements Callback<Object> {
     private final List<PendingCall<?, ?>> unstartedCalls = new ArrayList<>(0);
     private final List<PendingAggregate<?, ?, ?>> aggregates = new ArrayList<>(0);
     private final List<PendingClear> clears = new ArrayList<>(0);
+    private ScanBudget.@Nullable Reservation reservation;
     private int completePageCount;
     private int runningCallCount;
     private @Nullable Callback<Object> nextCallback;
@@ -30,6 +32,14 @@ final class DeferredWork implements Callback<Object> {
         this.invocation = invocation;
         this.loader = loader;
         this.services = services;
+    }
+
+    /** Returns what holds the memory of the invocation's latest pages, which its callbacks may keep until it ends. */
+    ScanBudget.Reservation getReservation() {
+        if (reservation == null) {
+            reservation = services.collections.getScanBudget().createReservation();
+        }
+        return reservation;
     }
 
     void addPageRead(PageRead<?, ?> read) {
@@ -70,6 +80,9 @@ final class DeferredWork implements Callback<Object> {
     void discardWork() {
         pageReads.forEach(PageRead::releaseBytes);
         invocation.deferredWork = null;
+        if (reservation != null) {
+            reservation.release();
+        }
     }
 
     /** Must be called after the body and after each callback. */
@@ -120,13 +133,22 @@ final class DeferredWork implements Callback<Object> {
     }
 
     private boolean completePageReads() {
+        if (pageReads.isEmpty()) {
+            return true;
+        }
         for (; completePageCount < pageReads.size(); completePageCount++) {
             if (!pageReads.get(completePageCount).readEntries(invocation.expiryWatermark, this::finishWait)) {
                 invocation.outstandingReadCount++;
                 return false;
             }
         }
-        pageReads.forEach(PageRead::releaseBytes);
+        long entryBytes = 0;
+        for (PageRead<?, ?> read : pageReads) {
+            entryBytes += read.getEntryBytes();
+            read.releaseBytes();
+        }
+        getReservation().retainBytes(entryBytes);
+        loader.reportFetchedBytes(invocation, getReservation().takeScannedBytes());
         pageReads.clear();
         completePageCount = 0;
         return true;
@@ -143,6 +165,7 @@ final class DeferredWork implements Callback<Object> {
                 return false;
             }
             clears.remove(clears.size() - 1);
+            loader.reportFetchedBytes(invocation, getReservation().takeScannedBytes());
         }
         return true;
     }

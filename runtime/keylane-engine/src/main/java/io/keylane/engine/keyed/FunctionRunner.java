@@ -75,6 +75,9 @@ final class FunctionRunner {
         try {
             try {
                 callback.run(context);
+                if (invocation.callback == null) {
+                    writeSet.checkSize(context.services.maxWriteBytes);
+                }
                 if (invocation.deferredWork != null) {
                     invocation.deferredWork.interceptCallback();
                 }

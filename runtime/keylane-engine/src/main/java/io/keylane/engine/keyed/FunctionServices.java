@@ -17,6 +17,7 @@ public final class FunctionServices {
     final TaskClock clock;
     final OperatorWatermarks watermarks;
     final RecordCounter counter;
+    final long maxWriteBytes;
     final boolean isWarmUp;
     private long otherTimerCount;
 
@@ -26,7 +27,9 @@ public final class FunctionServices {
             TaskClock clock,
             OperatorWatermarks watermarks,
             RecordCounter counter,
+            long maxWriteBytes,
             boolean isWarmUp) {
+        this.maxWriteBytes = maxWriteBytes;
         this.collections = collections;
         this.calls = calls;
         this.clock = clock;

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
+import io.keylane.engine.cache.DirtyEntries;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
@@ -16,6 +17,7 @@ import io.keylane.engine.timer.TimerCursor;
 import io.keylane.engine.timer.TimerExecutor;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +48,12 @@ public final class KeyedExecutor implements TimerExecutor {
     /** A longer chain of timers that each wait for a request delays a checkpoint like the queue of a slow key. */
     private static final int MAX_SLOW_CHAIN_LENGTH = 4;
 
+    /** The buffers of a write set never shrink. */
+    private static final int MAX_REUSED_WRITE_SET_BYTES = 4 << 20;
+
+    /** The check takes a pass over the epoch's entries. Flow control keeps smaller writes far from the limit. */
+    private static final int MIN_SEGMENT_CHECK_BYTES = 256 << 10;
+
     /** Is told of progress. */
     public interface Listener {
         /** A read has returned or a key has become ready, so more work may be able to run. */
@@ -66,9 +74,15 @@ public final class KeyedExecutor implements TimerExecutor {
          * @param fetchedBytes the cells and pages that all unfinished invocations hold
          */
         default void handleLargeValue(Invocation invocation, long valueBytes, long fetchedBytes) {}
+
+        /** With {@code invocation}, its epoch has written too much to one key group. The attempt ends next. */
+        default void handleOversizedSegment(Invocation invocation) {}
     }
 
+    private record LargeRead(Invocation invocation, long byteCount) {}
+
     private final EpochQueue epochs;
+    private final StateCache cache;
 
     private final TimerService timers;
     private final OperatorWatermarks watermarks;
@@ -91,7 +105,7 @@ public final class KeyedExecutor implements TimerExecutor {
     private final List<Invocation> admittedTimers = new ArrayList<>();
 
     /** Reported in the next round, because the storage client's callbacks must not throw. */
-    private final List<StateRead<?>> largeReads = new ArrayList<>();
+    private final List<LargeRead> largeReads = new ArrayList<>();
 
     private Map<OperatorKey, KeyQueue> queues = new HashMap<>();
 
@@ -115,14 +129,16 @@ public final class KeyedExecutor implements TimerExecutor {
         this.flows = flows;
         this.monitor = monitor;
         this.epochs = epochs;
+        this.cache = cache;
         this.timers = timers;
         this.watermarks = services.watermarks;
         this.collections = services.collections;
         this.listener = listener;
-        loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress, read -> {
-            largeReads.add(read);
-            listener.handleProgress();
-        });
+        loader = new StateLoader(
+                cache, client, this::handleReadsComplete, listener::handleProgress, (invocation, byteCount) -> {
+                    largeReads.add(new LargeRead(invocation, byteCount));
+                    listener.handleProgress();
+                });
         runner = new FunctionRunner(loader, services, outboxTarget);
         eventTimerLimit = new TimerQueueLimit(monitor);
         processingTimerLimit = new TimerQueueLimit(monitor);
@@ -306,9 +322,25 @@ public final class KeyedExecutor implements TimerExecutor {
         return flows.getFlow(invocation.flowIndex);
     }
 
-    private void handleLargeCell(StateRead<?> read) {
-        getFlow(read.invocation).addFetchedBytes(read.cellLength);
-        listener.handleLargeValue(read.invocation, read.cellLength, loader.getFetchedBytes());
+    private void handleLargeCell(LargeRead read) {
+        getFlow(read.invocation()).addFetchedBytes(read.byteCount());
+        listener.handleLargeValue(read.invocation(), read.byteCount(), loader.getFetchedBytes());
+    }
+
+    /** Names the invocation whose writes make a segment too large, which staging could not do. */
+    private void checkSegmentSize(Invocation invocation) {
+        DirtyEntries dirty = invocation.epoch.getDirtyEntries();
+        if (dirty.getByteCount() <= Segment.MAX_ENTRIES_BYTES) {
+            return;
+        }
+        int shard = invocation.key.shard;
+        long entryBytes = cache.countDirtyBytes(dirty).getOrDefault(shard, 0L);
+        if (entryBytes > Segment.MAX_ENTRIES_BYTES) {
+            listener.handleOversizedSegment(invocation);
+            throw invocation.locateException(new IllegalArgumentException(
+                    "The records of one checkpoint write entryBytes=%d to keyGroup=%d, above the limit of %d"
+                            .formatted(entryBytes, shard, Segment.MAX_ENTRIES_BYTES)));
+        }
     }
 
     private void registerQueue(KeyQueue queue) {
@@ -457,6 +489,13 @@ public final class KeyedExecutor implements TimerExecutor {
             listener.handleLargeValue(invocation, effectBytes, loader.getFetchedBytes());
         }
         writeSet.clear();
+        if (effectBytes >= MIN_SEGMENT_CHECK_BYTES) {
+            checkSegmentSize(invocation);
+        }
+        if (spareWriteSet.getCapacity() > MAX_REUSED_WRITE_SET_BYTES) {
+            spareWriteSet = new WriteSet();
+        }
+        invocation.writeSet = null;
         loader.releaseReads(invocation);
         queue.releaseKey();
         invocation.epoch.finishPendingWork();

@@ -11,7 +11,9 @@ import io.keylane.api.state.PageRequest;
 import io.keylane.engine.collection.Cell;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.collection.CollectionId;
+import io.keylane.engine.collection.CollectionView;
 import io.keylane.engine.collection.RangeReader;
+import io.keylane.engine.collection.ScanBudget;
 import io.keylane.protocol.format.EntryCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,17 +43,26 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     /** What the page counts in the budget for pending records: an estimate of its prefetch, and its entries. */
     private long chargedBytes;
 
+    /** The heap size of {@code entries}. */
+    private long entryBytes;
+
+    private final ScanBudget.Reservation reservation;
+    private final long maxEntryBytes;
+
     /** Starts to prefetch. {@code writeSet} is null in a function's body. */
     PageRead(
             Invocation invocation,
             StateLoader loader,
             CollectionCache collections,
+            ScanBudget.Reservation reservation,
             CollectionState<V, E> state,
             PageRequest<E> request,
             byte[] prefix,
             @Nullable WriteSet writeSet) {
         this.invocation = invocation;
         this.loader = loader;
+        this.reservation = reservation;
+        maxEntryBytes = collections.getScanBudget().getMaxPageBytes();
         this.state = state;
         this.request = request;
         serializer = invocation.key.operator.getValueSerializer(state);
@@ -70,7 +81,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
 
     /** Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. */
     boolean readEntries(long watermark, Runnable onComplete) {
-        if (!storedEntries.readEntries(watermark, onComplete)) {
+        if (!storedEntries.readEntries(watermark, reservation, onComplete)) {
             return false;
         }
         if (!ownWrites.isEmpty()) {
@@ -99,6 +110,11 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         if (!isComplete || !loader.isRunning(invocation)) {
             throw StateRead.createEarlyAccessException();
         }
+        if (entryBytes > maxEntryBytes) {
+            throw new IllegalArgumentException(
+                    "The requested elements of state '%s' need over %d bytes, half of the worker's heap. Read them in smaller pages"
+                            .formatted(state.getName(), maxEntryBytes));
+        }
         int elementCount = Math.min(entries.size(), request.maxElementCount());
         List<E> elements = new ArrayList<>(elementCount);
         for (Map.Entry<byte[], Cell> entry : entries.subList(0, elementCount)) {
@@ -114,6 +130,10 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
                         : null);
     }
 
+    long getEntryBytes() {
+        return entryBytes;
+    }
+
     void releaseBytes() {
         chargeBytes(-chargedBytes);
     }
@@ -126,7 +146,14 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     private int addStoredEntry(byte[] key, Cell cell) {
         if (!ownWrites.containsKey(key)) {
             entries.add(Map.entry(key, cell));
-            chargeBytes(key.length + cell.value().length);
+            int byteCount = CollectionView.getByteCount(key, cell);
+            entryBytes += byteCount;
+            reservation.addBytes(byteCount);
+            chargeBytes(byteCount);
+        }
+        if (entryBytes > maxEntryBytes) {
+            entries.clear();
+            return 0;
         }
         return neededCount - entries.size();
     }

@@ -3,6 +3,7 @@ package io.keylane.engine.keyed;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.collection.CollectionId;
 import io.keylane.engine.collection.RangeReader;
+import io.keylane.engine.collection.ScanBudget;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,16 +14,22 @@ import java.util.Map;
  * it must find their keys.
  */
 final class PendingClear {
+    /** The heap size of an array's header and its reference. */
+    private static final int KEY_OVERHEAD_BYTES = 32;
+
+    private final ScanBudget.Reservation reservation;
     private final byte[] prefix;
     private final List<byte[]> storedKeys = new ArrayList<>();
     private final RangeReader reader;
 
     /** Starts to prefetch. */
-    PendingClear(CollectionCache collections, int shard, byte[] prefix) {
+    PendingClear(CollectionCache collections, ScanBudget.Reservation reservation, int shard, byte[] prefix) {
+        this.reservation = reservation;
         this.prefix = prefix;
         CollectionId id = new CollectionId(shard, prefix);
         reader = new RangeReader(collections, id, new byte[0], Integer.MAX_VALUE, (key, cell) -> {
             storedKeys.add(key);
+            reservation.addBytes(KEY_OVERHEAD_BYTES + key.length);
             return Integer.MAX_VALUE;
         });
         collections.prefetchEntries(id, Integer.MAX_VALUE);
@@ -30,7 +37,7 @@ final class PendingClear {
 
     /** Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. */
     boolean writeDeletes(WriteSet writeSet, long watermark, Runnable onComplete) {
-        if (!reader.readEntries(watermark, onComplete)) {
+        if (!reader.readEntries(watermark, reservation, onComplete)) {
             return false;
         }
         // Each of these is a delete, or a write that followed the clearing.

@@ -75,6 +75,7 @@ class RequestReader implements StateReader {
                 getInvocation(),
                 loader,
                 services.collections,
+                getDeferredWork().getReservation(),
                 request.state(),
                 request,
                 keyWriter.toByteArray(),

@@ -1,6 +1,8 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.Limits;
+import io.keylane.api.function.UnattributedException;
+import io.keylane.protocol.message.StorageMessage.Segment;
 
 /** Enforces {@link Limits}. */
 public final class SizeLimits {
@@ -12,6 +14,16 @@ public final class SizeLimits {
 
     public static void checkValueSize(String description, int byteCount) {
         checkSize(description, byteCount, Limits.MAX_VALUE_BYTES);
+    }
+
+    /** A record that only exceeds {@code maxBytes}, the limit of a small heap, is valid, and must not become a dead letter. */
+    static void checkWriteSize(int byteCount, long maxBytes) {
+        checkSize("state that one record writes", byteCount, Segment.MAX_ENTRIES_BYTES);
+        if (byteCount > maxBytes) {
+            throw new UnattributedException(new IllegalStateException(
+                    "One record writes at least %d bytes of state, above the limit of %d, a quarter of the worker's heap. Raise -Xmx"
+                            .formatted(byteCount, maxBytes)));
+        }
     }
 
     private static void checkSize(String description, int byteCount, int maxBytes) {

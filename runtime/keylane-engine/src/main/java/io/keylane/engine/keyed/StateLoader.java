@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class StateLoader {
     private final StateClient client;
     private final Consumer<Invocation> onReadsComplete;
     private final Runnable onUnawaitedCell;
-    private final Consumer<StateRead<?>> onLargeCell;
+    private final ObjLongConsumer<Invocation> onLargeRead;
 
     private final EntryCursor cell = new EntryCursor();
 
@@ -57,12 +58,12 @@ final class StateLoader {
             StateClient client,
             Consumer<Invocation> onReadsComplete,
             Runnable onUnawaitedCell,
-            Consumer<StateRead<?>> onLargeCell) {
+            ObjLongConsumer<Invocation> onLargeRead) {
         this.cache = cache;
         this.client = client;
         this.onReadsComplete = onReadsComplete;
         this.onUnawaitedCell = onUnawaitedCell;
-        this.onLargeCell = onLargeCell;
+        this.onLargeRead = onLargeRead;
     }
 
     <V> StateFuture<V> requestEntry(
@@ -134,13 +135,18 @@ final class StateLoader {
         outstandingFetchCount--;
         fetchedBytes += READ_OVERHEAD_BYTES + read.cellLength;
         scaledAverageCellBytes += READ_OVERHEAD_BYTES + read.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
-        if (read.cellLength >= EffectBudget.LARGE_EFFECT_BYTES) {
-            onLargeCell.accept(read);
-        }
+        reportFetchedBytes(read.invocation, read.cellLength);
         if (!read.isAwaited) {
             onUnawaitedCell.run();
         } else {
             finishWait(read.invocation);
+        }
+    }
+
+    /** Tells flow control of a cell, or of the pages of a collection, that storage has sent for {@code invocation}. */
+    void reportFetchedBytes(Invocation invocation, long byteCount) {
+        if (byteCount >= EffectBudget.LARGE_EFFECT_BYTES) {
+            onLargeRead.accept(invocation, byteCount);
         }
     }
 

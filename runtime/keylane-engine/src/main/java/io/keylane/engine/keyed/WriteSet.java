@@ -35,6 +35,26 @@ final class WriteSet {
     /** The prefixes of the collections whose stored entries are hidden, until {@link PendingClear} deletes them. */
     private List<byte[]> clearedPrefixes = List.of();
 
+    /** The size of {@code entries} after overwritten ones were last removed. */
+    private int deduplicatedBytes;
+
+    /** Like {@link #checkSize}, but allows a quarter more after a check, so that frequent calls take linear time. */
+    void checkGrowth(long maxBytes) {
+        if (entries.getSize() > deduplicatedBytes + deduplicatedBytes / 4) {
+            checkSize(maxBytes);
+        }
+    }
+
+    /** Throws if the last entries of all keys exceed {@code maxBytes}, which must not be above the size of a segment. */
+    void checkSize(long maxBytes) {
+        if (entries.getSize() > maxBytes) {
+            EntryDeduplicator.removeOverwrittenEntries(entries);
+            deduplicatedBytes = entries.getSize();
+            indexedBytes = 0;
+            SizeLimits.checkWriteSize(entries.getSize(), maxBytes);
+        }
+    }
+
     /** Returns the last cell that was written for {@code key}, or null. */
     byte @Nullable [] findCell(byte[] key) {
         byte[] cell = entries.getSize() == 0 ? null : indexCells().get(key);
@@ -71,10 +91,15 @@ final class WriteSet {
         Entries.writeAbsentCell(entries);
     }
 
+    long getCapacity() {
+        return (long) entries.getArray().length + output.getArray().length;
+    }
+
     void clear() {
         entries.truncate(0);
         output.truncate(0);
         timerChanges.clear();
+        deduplicatedBytes = 0;
         if (cellsByKey != null) {
             cellsByKey = null;
             indexedBytes = 0;

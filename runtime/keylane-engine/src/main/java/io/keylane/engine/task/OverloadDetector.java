@@ -121,6 +121,12 @@ final class OverloadDetector {
         }
     }
 
+    /** Makes the next attempt admit the records around {@code invocation} one at a time, so that checkpoints separate them. */
+    void handleOversizedSegment(Invocation invocation) {
+        addMark(invocation, 1);
+        addLimit(invocation, 1);
+    }
+
     void recordBarrier(long epoch) {
         long[] finishedCounts = new long[flows.getFlowCount()];
         Arrays.setAll(finishedCounts, flowIndex -> flows.getFlow(flowIndex).getFinishedCount());

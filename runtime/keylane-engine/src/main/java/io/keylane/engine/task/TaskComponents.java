@@ -7,11 +7,13 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
+import io.keylane.engine.collection.ScanBudget;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.flow.ChainedOutput;
 import io.keylane.engine.flow.DrainBudget;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.InputFlows;
@@ -138,12 +140,21 @@ final class TaskComponents {
         if (fragment != null) {
             epochs.setOutboxFilter(fragment::splitOutbox);
         }
+        EffectBudget effectBudget = environment.effectBudget();
         services = new FunctionServices(
-                new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4),
+                new CollectionCache(
+                        cache,
+                        client,
+                        assignment.parent(),
+                        limits.stateCacheBytes() / 4,
+                        new ScanBudget(
+                                Math.min(limits.pendingRecordBytes(), effectBudget.getTaskBytes()),
+                                effectBudget.getMaxPageBytes())),
                 new CallScheduler(loop, !environment.isWarmUp(), environment.callSlots()),
                 clock,
                 watermarks,
                 counter,
+                effectBudget.getMaxWriteBytes(),
                 environment.isWarmUp());
         int workerCount = assignment.workers().size();
         drainBudget = new DrainBudget(limits.drainTimeNanos(), loop.getNanos());
@@ -152,9 +163,9 @@ final class TaskComponents {
                 workerCount,
                 () -> new FlowController(
                         limits.pendingRecordBytes(),
-                        Math.min(limits.epochBytes(), environment.effectBudget().getTaskBytes()),
+                        Math.min(limits.epochBytes(), effectBudget.getTaskBytes()),
                         drainBudget,
-                        workerCount,
+                        FlowController.computeInitialBytes(workerCount, effectBudget.getMaxInitialRecordCount()),
                         loop.getNanos()));
 
         chainedOutput = isChained && !isSourceFragment && !isLastFragment
@@ -262,6 +273,11 @@ final class TaskComponents {
         @Override
         public void handleLargeValue(Invocation invocation, long valueBytes, long fetchedBytes) {
             overloads.handleLargeValue(invocation, valueBytes, epochs.getIncompleteBytes(), fetchedBytes);
+        }
+
+        @Override
+        public void handleOversizedSegment(Invocation invocation) {
+            overloads.handleOversizedSegment(invocation);
         }
 
         @Override

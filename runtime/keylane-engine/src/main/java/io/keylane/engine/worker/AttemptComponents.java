@@ -86,7 +86,8 @@ final class AttemptComponents {
                     receivers,
                     settings.exchange(),
                     InputFlows.countSourceFlows(context.job().graphs().get(0)),
-                    outputCreditBytes));
+                    outputCreditBytes,
+                    context.effectBudget().getMaxInitialRecordCount()));
         }
         var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), MAIN_LOOP_CLIENT_INDEX);
         var clientContext =

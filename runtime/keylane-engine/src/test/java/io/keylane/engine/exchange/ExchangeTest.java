@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputWindows;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.worker.TestAssignments;
@@ -161,7 +162,7 @@ class ExchangeTest {
 
     @Test
     void movesWindowToNewMainSenderAmongManyWorkers() {
-        InputWindows windows = new InputWindows(50);
+        InputWindows windows = new InputWindows(50, FlowController.computeInitialBytes(50, Long.MAX_VALUE));
         windows.setLimit(1_000_000);
         IntStream.range(0, 100_000).forEach(index -> windows.addReceivedBytes(0, 100_000));
         assertThat(windows.announceGrant(0)).isEqualTo(1_000_000);
@@ -217,7 +218,8 @@ class ExchangeTest {
                 localTasks.add(new FakeTask(taskIndex, localTasks.size(), workerCount * tasksPerWorker, budgetBytes));
             }
             SimulatedNode node = cluster.startNode("worker-" + workerIndex);
-            var exchange = new Exchange(node, assignment, workerIndex, 0, localTasks, settings, 1, budgetBytes);
+            var exchange = new Exchange(
+                    node, assignment, workerIndex, 0, localTasks, settings, 1, budgetBytes, Long.MAX_VALUE);
             node.getTransport().setHandler(new MessageHandler() {
                 @Override
                 public void handleMessage(String senderName, Message message) {

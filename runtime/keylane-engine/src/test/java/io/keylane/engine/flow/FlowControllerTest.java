@@ -9,7 +9,8 @@ class FlowControllerTest {
     private static final long RECORD_BYTES = PendingBytes.TYPICAL_RECORD_BYTES;
 
     private final DrainBudget drainBudget = new DrainBudget(70 * MILLISECOND, 0);
-    private final FlowController flow = new FlowController(10 << 20, 16 << 20, drainBudget, 16, 0);
+    private final FlowController flow = new FlowController(
+            10 << 20, 16 << 20, drainBudget, FlowController.computeInitialBytes(16, Long.MAX_VALUE), 0);
     private long nowNanos;
     private boolean isHotKey;
 

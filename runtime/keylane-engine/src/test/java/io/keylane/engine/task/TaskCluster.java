@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.OutboxCodec;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Failure;
@@ -42,6 +43,9 @@ final class TaskCluster {
     final StateCatalog catalog;
     final TaskLimits limits;
     final TaskTiming timing;
+
+    /** Applies from the next attempt on. */
+    EffectBudget effectBudget = new EffectBudget(Long.MAX_VALUE, 1);
 
     private final Supplier<JobGraph> graphs;
     private final RandomGenerator random;

@@ -6,7 +6,6 @@ import io.keylane.api.JobGraph;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
-import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
@@ -50,7 +49,7 @@ final class TaskHost {
         var environment = new TaskEnvironment(
                 () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000,
                 false,
-                new EffectBudget(Long.MAX_VALUE, 1),
+                cluster.effectBudget,
                 new ReplayMarks(),
                 new RetainedCaches(),
                 new CallSlots());

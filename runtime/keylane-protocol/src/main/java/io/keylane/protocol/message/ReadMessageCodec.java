@@ -19,7 +19,7 @@ import java.util.List;
  * <pre>
  * request:  1, client, floor's attempt and epoch, length, reads
  * response: 2, client, status * 2 + isStateOnDevice, length, results
- * scan:     3, client, request id, shard, floor, isPinned, sized fromKey and toKey, maxEntryCount
+ * scan:     3, client, request id, shard, floor, isPinned, sized fromKey and toKey, maxEntryCount, maxBytes
  * page:     4, client, request id, status * 2 + isLast, length, entries
  * </pre>
  */
@@ -51,6 +51,7 @@ final class ReadMessageCodec {
             writeArray(scan.fromKey(), writer);
             writeArray(scan.toKey(), writer);
             writer.writeSignedVarLong(scan.maxEntryCount());
+            writer.writeSignedVarLong(scan.maxBytes());
         } else if (message instanceof ScanResponse page) {
             writeHeader(SCAN_RESPONSE, page.client(), writer);
             writer.writeVarLong(page.requestId());
@@ -87,6 +88,7 @@ final class ReadMessageCodec {
                                 reader.readByte() != 0,
                                 reader.readSizedBytes(),
                                 reader.readSizedBytes(),
+                                readInt(reader),
                                 readInt(reader));
                     default -> {
                         long requestId = reader.readVarLong();

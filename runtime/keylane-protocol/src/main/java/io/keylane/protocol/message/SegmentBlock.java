@@ -18,12 +18,16 @@ import java.util.function.IntPredicate;
  */
 public record SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, List<byte[]> outboxes) {
     private static final int MIN_COMPRESSED_BYTES = 256;
+
+    /** Compression needs up to two more copies of a block on the heap. */
+    private static final int MAX_COMPRESSED_BYTES = 32 << 20;
+
     private static final int SEGMENT_OVERHEAD_BYTES = 6;
 
     /** The entries of all {@code segments} together must not exceed {@link Segment#MAX_ENTRIES_BYTES}. */
     public static SegmentBlock encodeSegments(List<Segment> segments) {
         SegmentBlock block = concatenateSegments(segments);
-        byte[] frame = block.entries.length < MIN_COMPRESSED_BYTES
+        byte[] frame = block.entries.length < MIN_COMPRESSED_BYTES || block.entries.length > MAX_COMPRESSED_BYTES
                 ? block.entries
                 : Compression.compressBytes(new byte[0], block.entries);
         return frame.length < block.entries.length
@@ -36,16 +40,28 @@ public record SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, Lis
         int[] shards = new int[segments.size()];
         int[] entryLengths = new int[segments.size()];
         List<byte[]> outboxes = new ArrayList<>(segments.size());
-        int entryBytes = 0;
         for (Segment segment : segments) {
             shards[outboxes.size()] = segment.shard();
             entryLengths[outboxes.size()] = segment.entries().length;
             outboxes.add(segment.outbox());
-            entryBytes += segment.entries().length;
+        }
+        return new SegmentBlock(shards, entryLengths, concatenateEntries(segments), outboxes);
+    }
+
+    /** If only one of {@code segments} has entries, the result is its array. */
+    public static byte[] concatenateEntries(List<Segment> segments) {
+        int entryBytes = 0;
+        for (Segment segment : segments) {
+            entryBytes = Math.addExact(entryBytes, segment.entries().length);
+        }
+        for (Segment segment : segments) {
+            if (segment.entries().length == entryBytes) {
+                return segment.entries();
+            }
         }
         ByteBuffer buffer = ByteBuffer.allocate(entryBytes);
         segments.forEach(segment -> buffer.put(segment.entries()));
-        return new SegmentBlock(shards, entryLengths, buffer.array(), outboxes);
+        return buffer.array();
     }
 
     /** Throws {@link MalformedBytesException} unless {@link #encodeSegments} could have created this block. */

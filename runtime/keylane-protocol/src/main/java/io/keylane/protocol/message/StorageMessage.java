@@ -138,6 +138,7 @@ public sealed interface StorageMessage extends Message {
      * no upper bound. The node also bounds the page in bytes.
      *
      * @param isPinned whether to read exactly the pinned checkpoint {@code floor}; such a scan is never fenced
+     * @param maxBytes the page ends with the entry that reaches this size; 0 leaves the bound to the node
      */
     record ScanRequest(
             Client client,
@@ -147,8 +148,21 @@ public sealed interface StorageMessage extends Message {
             boolean isPinned,
             byte[] fromKey,
             byte[] toKey,
-            int maxEntryCount)
-            implements StorageMessage {}
+            int maxEntryCount,
+            int maxBytes)
+            implements StorageMessage {
+        public ScanRequest(
+                Client client,
+                long requestId,
+                int shard,
+                CheckpointId floor,
+                boolean isPinned,
+                byte[] fromKey,
+                byte[] toKey,
+                int maxEntryCount) {
+            this(client, requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount, 0);
+        }
+    }
 
     /** A page without deleted entries. It has at least one entry unless {@code isLast} or the status is not OK. */
     record ScanResponse(Client client, long requestId, Status status, byte[] entries, boolean isLast)

@@ -65,11 +65,12 @@ final class ScanTask implements ReaderPool.Task {
         if (!responder.hasResultBudget()) {
             return;
         }
+        int responseBytes = context.getSettings().reads().responseBytes();
         ScanRange range = new ScanRange(
                 request.fromKey(),
                 request.toKey(),
                 Math.max(1, request.maxEntryCount()),
-                context.getSettings().reads().responseBytes(),
+                request.maxBytes() > 0 ? Math.min(request.maxBytes(), responseBytes) : responseBytes,
                 this::tryReserveCell);
         try {
             isLast = snapshot != null

@@ -1,0 +1,206 @@
+package io.keylane.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.DataStream;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.CollectionFuture;
+import io.keylane.api.state.MapState;
+import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.task.TaskScenario.Event;
+import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import io.keylane.protocol.Failure;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the records of a task read and write stays within the worker's heap, or fails with the record's offset. */
+class TaskMemoryTest {
+    private static final MapState<Integer, byte[]> MAP =
+            MapState.declare("map", Serializers.INTEGER, Serializers.BYTES);
+    private static final SideOutput<DeadLetter> DEAD = new SideOutput<>("dead");
+    private static final int MEBIBYTE = 1 << 20;
+    private static final long LARGE_HEAP_BYTES = 4096L * MEBIBYTE;
+
+    private int markerCount;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read", "clear"})
+    void holdsEntriesOfFewCollectionsInBurst(String command) {
+        int keyCount = 100;
+        int entryCount = 1000;
+        int pageEntryCount = 20;
+        TaskScenario scenario = startScenario(
+                new TaskLimits(MEBIBYTE, 256 << 10, 1 << 24, 1 << 24, 1000, 0, 0),
+                new TaskTiming(1_000_000, 1_000_000, 0, 0, 20_000_000, 3, pageEntryCount),
+                new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        IntStream.range(0, keyCount).forEach(key -> scenario.sendEvent("key " + key, 0, "put " + entryCount + " 1"));
+        scenario.commitInput();
+        scenario.cluster.startAttempt(1);
+        IntStream.range(0, 5000).forEach(key -> scenario.sendEvent("empty " + key, 0, "clear"));
+        scenario.commitInput();
+        FakeStateClient client = scenario.cluster.getHosts().get(0).client;
+        long oldRequestCount = client.getRequestCount();
+
+        for (int key = 0; key < keyCount; key++) {
+            scenario.sendEvent("key " + key, 0, command);
+            scenario.sendEvent("key " + key, 0, "marker");
+        }
+        scenario.runUntil(() -> {
+            long scannedCount = (client.getRequestCount() - oldRequestCount) * pageEntryCount;
+            assertThat(scannedCount - (long) markerCount * entryCount).isLessThan(keyCount * entryCount / 5);
+            return markerCount == keyCount;
+        });
+        scenario.commitInput();
+
+        boolean isRead = command.equals("read");
+        assertThat(scenario.outputs).hasSize(isRead ? keyCount : 0).allMatch(("size " + entryCount)::equals);
+        assertThat(scenario.readStoredEntries()).hasSize(isRead ? keyCount * entryCount : 0);
+    }
+
+    @Test
+    void deadLettersReadOfCollectionThatExceedsHeap() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        IntStream.range(0, 6).forEach(index -> scenario.sendEvent("large", 0, "put 100 1000 " + 100 * index));
+        scenario.sendEvent("large", 0, "read");
+        scenario.sendEvent("large", 0, "clear");
+        scenario.sendEvent("large", 0, "read");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("dead 6", "size 0");
+    }
+
+    @Test
+    void admitsFewRecordsOfUnknownCostOnSmallHeap() {
+        long budgetBytes = 64 * MEBIBYTE;
+        TaskScenario scenario = startScenario(new EffectBudget(budgetBytes, 2, 6 * budgetBytes));
+        Gauge cacheBytes = scenario.cluster
+                .getHosts()
+                .get(0)
+                .registry
+                .get("keylane.task.cache.bytes")
+                .gauge();
+
+        IntStream.range(0, 8).forEach(key -> scenario.sendEvent("key " + key, 0, "put 10 " + MEBIBYTE));
+
+        scenario.runUntil(() -> {
+            assertThat(cacheBytes.value()).isLessThan((double) budgetBytes);
+            return scenario.cluster.getPositions().get(0).offset() == 8;
+        });
+    }
+
+    @Test
+    void deadLettersRecordAboveWriteLimit() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        scenario.sendEvent("key", 0, "put 1 1");
+        scenario.sendEvent("key", 0, "put 18 16000000");
+        scenario.sendEvent("key", 0, "read");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("dead 1", "size 1");
+    }
+
+    @Test
+    void namesRecordThatExceedsWriteLimitTogetherWithEarlierOnes() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        IntStream.range(0, 6).forEach(index -> scenario.sendEvent("key", 0, "put 3 16000000 " + 3 * index));
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(5);
+        assertThat(failure.message()).contains("above the limit of 268435456");
+    }
+
+    @Test
+    void namesValidRecordThatExceedsSmallHeapWithoutDiscardingIt() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        scenario.sendEvent("key", 0, "put 1 1");
+        scenario.sendEvent("key", 0, "put 300 1000");
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(1);
+        assertThat(failure.message()).contains("a quarter of the worker's heap");
+        assertThat(scenario.outputs).isEmpty();
+    }
+
+    @Test
+    void countsOverwrittenEntryOnceInWriteLimit() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        scenario.sendEvent("key", 0, "overwrite");
+        scenario.sendEvent("key", 0, "sum");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs)
+                .containsExactly(
+                        "sum " + IntStream.range(1900, 2000).sum(),
+                        "sum " + IntStream.range(1900, 2000).sum());
+    }
+
+    private TaskScenario startScenario(EffectBudget budget) {
+        return startScenario(TaskScenario.DEFAULT_LIMITS, TaskTiming.DEFAULT, budget);
+    }
+
+    private TaskScenario startScenario(TaskLimits limits, TaskTiming timing, EffectBudget budget) {
+        TaskScenario scenario = new TaskScenario(this::addOperator, limits, timing);
+        scenario.cluster.effectBudget = budget;
+        scenario.cluster.startAttempt(1);
+        scenario.cluster.simulation.runFor(Duration.ofMillis(100));
+        return scenario;
+    }
+
+    private DataStream<String> addOperator(DataStream<Event> events) {
+        DataStream<String> results = events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
+                .withDeadLetters(DEAD)
+                .process("operator", new LambdaFunction<String>(List.of(MAP), this::processCommand));
+        return results.union(results.getSideOutput(DEAD).map(letter -> "dead " + letter.offset()));
+    }
+
+    /** The arguments of "put" are the entry count, the size of a value and optionally the first map key. */
+    private Callback<String> processCommand(Event event, StateReader reader) {
+        List<String> words = List.of(event.text().split(" "));
+        return switch (words.get(0)) {
+            case "put" ->
+                context -> {
+                    int firstKey = words.size() > 3 ? Integer.parseInt(words.get(3)) : 0;
+                    byte[] value = new byte[Integer.parseInt(words.get(2))];
+                    IntStream.range(0, Integer.parseInt(words.get(1)))
+                            .forEach(index -> context.put(MAP, firstKey + index, value));
+                };
+            case "overwrite" ->
+                context -> {
+                    for (int index = 0; index < 2000; index++) {
+                        context.put(MAP, index % 100, new byte[index]);
+                        if (index == 50) {
+                            context.read(MAP, 0);
+                        }
+                    }
+                    context.continueWith(sumValueLengths(context));
+                };
+            case "sum" -> sumValueLengths(reader);
+            case "read" -> {
+                CollectionFuture<List<Map.Entry<Integer, byte[]>>> entries = reader.readAll(MAP);
+                yield context -> context.emit("size " + entries.get().size());
+            }
+            case "clear" -> context -> context.clear(MAP);
+            default -> context -> markerCount += context.isSpeculative() ? 0 : 1;
+        };
+    }
+
+    private static Callback<String> sumValueLengths(StateReader reader) {
+        CollectionFuture<List<Map.Entry<Integer, byte[]>>> entries = reader.readAll(MAP);
+        return context -> context.emit("sum "
+                + entries.get().stream()
+                        .mapToInt(entry -> entry.getValue().length)
+                        .sum());
+    }
+}
