@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands fetched records from a fetcher thread to one task thread, with one wake-up per response. Beyond {@link
  * #CAPACITY_BYTES}, or its part of the heap, only partitions without queued records are fetched, with a share of that size each: the others may be
- * waiting for them. A merging reader has a response of each partition open, so its fetches never exceed that share.
+ * waiting for them. A merging reader empties the queue at each poll and sets the size of each fetch, so nothing is fetched for it beyond the capacity.
  *
  * <p>With an alignment, records that may be newer than a partition which the attempt does not read are never released.
  */
@@ -66,7 +66,10 @@ final class FetchQueue implements FetchTarget {
     @Override
     public int getFreeBytes(int partition) {
         int capacityBytes = getCapacityBytes();
-        boolean hasRoom = !isMerged && queuedBytes.get() < capacityBytes;
+        boolean hasRoom = queuedBytes.get() < capacityBytes;
+        if (isMerged) {
+            return hasRoom ? getQueue(partition).getFetchLimitBytes() : 0;
+        }
         if (hasRoom && capacityBytes == CAPACITY_BYTES) {
             return Integer.MAX_VALUE;
         }
@@ -156,7 +159,7 @@ final class FetchQueue implements FetchTarget {
             return null;
         }
         queue.entries.remove();
-        if (queuedBytes.getAndAdd(-estimateBytes(records)) >= getCapacityBytes() || isMerged) {
+        if (queuedBytes.getAndAdd(-estimateBytes(records)) >= getCapacityBytes()) {
             wakeFetcher.run();
         }
         return records;

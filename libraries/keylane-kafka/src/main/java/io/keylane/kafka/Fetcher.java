@@ -75,6 +75,11 @@ final class Fetcher {
         submitChange(consumer -> consumer.startSampling(queue, partitionCount, listener));
     }
 
+    /** Fetches {@code partition} again from {@code offset}. {@code queue} may still receive responses that were fetched before. */
+    void rewindPartition(FetchQueue queue, int partition, long offset, int leaderEpoch) {
+        submitChange(consumer -> consumer.rewindPartition(partition, offset, leaderEpoch, queue));
+    }
+
     void removeReader(FetchQueue queue) {
         synchronized (RUNNING) {
             queuesByPartition.values().removeIf(queue::equals);

@@ -67,8 +67,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
             boolean mayHaveMovedKeys = getClients()
                     .runRequests(
                             "read topic '%s'".formatted(topic),
-                            retries -> KeyPlacement.mayHaveMovedKeys(
-                                    retries, topic, starts.size(), starts.get(0).offset()));
+                            retries -> KeyPlacement.mayHaveMovedKeys(retries, topic, starts));
             return mayHaveMovedKeys ? KeyMovement.POSSIBLY_MOVED : KeyMovement.ON_ADDITION;
         } catch (ConnectorException exception) {
             // A quota or a damaged batch must not keep a worker from starting: an existing job does not need these
@@ -154,7 +153,12 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         return current == null || current.getPartitionCounts().size() == 1
                 ? new KafkaReader(identifiedTopic, List.copyOf(partitions), current, wakeUp)
                 : new MergingReader(
-                        identifiedTopic, List.copyOf(partitions), current, getSwitchTimeoutMillis(), wakeUp);
+                        identifiedTopic,
+                        List.copyOf(partitions),
+                        current,
+                        getSwitchTimeoutMillis(),
+                        MergingReader.DEFAULT_BUFFER_BYTES,
+                        wakeUp);
     }
 
     /** Returns the time after an addition in which producers may still write with the former partition count. */

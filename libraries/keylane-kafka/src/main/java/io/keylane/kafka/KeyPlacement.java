@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.client.LogScanner;
 import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.RetryLoop;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.Record;
@@ -19,7 +19,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
  * Kafka does not record when partitions were added. The keys at a job's start position can only rule a later addition out: they show
- * that a known partitioner already had the present count.
+ * that a known partitioner already had the present count. Retention trims partitions unevenly, so each one is sampled.
  */
 final class KeyPlacement {
     /** A key that was written with a lower count is in the partition of the present count with a probability of at most 1/2. */
@@ -27,12 +27,16 @@ final class KeyPlacement {
 
     private static final int MAX_RECORD_COUNT = 2000;
     private static final int MAX_BYTES = 8 << 20;
+    private static final int FETCH_BYTES = 64 << 10;
 
+    private final int partition;
     private final Set<ByteBuffer> keys = new HashSet<>();
     private int recordCount;
     private long byteCount;
 
-    private KeyPlacement() {}
+    private KeyPlacement(int partition) {
+        this.partition = partition;
+    }
 
     /** Returns whether the default partitioner of Kafka's Java producer or of librdkafka selects {@code partition}. */
     static boolean isDefaultPartition(byte[] key, int partition, int partitionCount) {
@@ -40,34 +44,49 @@ final class KeyPlacement {
                 || RecordPartitioner.hashKey(key, partitionCount) == partition;
     }
 
-    /** Returns whether the records from {@code startOffset} of partition 0 on may have been written with several counts. It blocks. */
-    static boolean mayHaveMovedKeys(RetryLoop retries, String topic, int partitionCount, long startOffset) {
-        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
-                .mapToObj(index -> new TopicPartition(topic, index))
+    /** Returns whether the records from {@code starts} on, which has all partitions in order, may have been written with several counts. It blocks. */
+    static boolean mayHaveMovedKeys(RetryLoop retries, String topic, List<PartitionOffset> starts) {
+        int partitionCount = starts.size();
+        List<TopicPartition> partitions = starts.stream()
+                .map(start -> new TopicPartition(topic, start.partition()))
                 .toList();
         Map<TopicPartition, Long> endOffsets =
                 OffsetQuery.listOffsets(retries, partitions, OffsetQuery.Target.HIGH_WATERMARK);
         if (partitionCount == 1 || endOffsets.values().stream().allMatch(offset -> offset == 0)) {
             return false;
         }
-        var sample = new KeyPlacement();
-        LogScanner.scanBatches(
-                retries,
-                partitions.get(0),
-                Math.max(0, startOffset - MAX_RECORD_COUNT / 2),
-                Objects.requireNonNull(endOffsets.get(partitions.get(0))),
-                sample::addBatch);
-        return !sample.hasOnlyNullKeys() && !sample.matchesPartitionCount(partitionCount);
+        boolean matchesJavaPartitioner = true;
+        boolean matchesChecksumPartitioner = true;
+        long totalKeyCount = 0;
+        long totalRecordCount = 0;
+        for (TopicPartition partition : partitions) {
+            int index = partition.partition();
+            var sample = new KeyPlacement(index);
+            // The earlier records of partition 0 show the producers' count to a job that starts at the end.
+            long startOffset = Math.max(0, starts.get(index).offset() - (index == 0 ? MAX_RECORD_COUNT / 2 : 0));
+            LogScanner.scanBatches(
+                    retries,
+                    partition,
+                    startOffset,
+                    Objects.requireNonNull(endOffsets.get(partition)),
+                    FETCH_BYTES,
+                    sample::addBatch);
+            for (ByteBuffer key : sample.keys) {
+                matchesJavaPartitioner &= RecordPartitioner.hashKey(key.array(), partitionCount) == index;
+                matchesChecksumPartitioner &= computeChecksum(key.array()) % partitionCount == index;
+            }
+            if (!(matchesJavaPartitioner || matchesChecksumPartitioner) || !sample.isConclusive()) {
+                return true;
+            }
+            totalKeyCount += sample.keys.size();
+            totalRecordCount += sample.recordCount;
+        }
+        return (totalKeyCount == 0 ? totalRecordCount : totalKeyCount) < MIN_KEY_COUNT;
     }
 
-    private boolean hasOnlyNullKeys() {
-        return keys.isEmpty() && recordCount >= MIN_KEY_COUNT;
-    }
-
-    private boolean matchesPartitionCount(int partitionCount) {
-        return keys.size() >= MIN_KEY_COUNT
-                && (keys.stream().allMatch(key -> RecordPartitioner.hashKey(Utils.toArray(key), partitionCount) == 0)
-                        || keys.stream().allMatch(key -> computeChecksum(Utils.toArray(key)) % partitionCount == 0));
+    /** An incomplete sample has all records of its partition. */
+    private boolean isConclusive() {
+        return !isComplete() || (keys.isEmpty() ? recordCount : keys.size()) >= MIN_KEY_COUNT;
     }
 
     private static long computeChecksum(byte[] key) {
@@ -92,6 +111,9 @@ final class KeyPlacement {
     }
 
     private boolean isComplete() {
-        return recordCount >= MAX_RECORD_COUNT || byteCount >= MAX_BYTES;
+        // Only partition 0 gets a long sample, which may also show a second producer.
+        return recordCount >= MAX_RECORD_COUNT
+                || byteCount >= MAX_BYTES
+                || (partition > 0 && (keys.isEmpty() ? recordCount : keys.size()) >= MIN_KEY_COUNT);
     }
 }

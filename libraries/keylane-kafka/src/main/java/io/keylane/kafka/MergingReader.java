@@ -14,16 +14,22 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all partitions of a topic through a {@link RecordMerger}, after an addition. The alignment ends at the end offsets that the topic
  * has once all producers have had time to learn the partition count.
  *
+ * <p>The partitions that lag share {@code bufferBytes} for their responses. Beyond that size, the least recently used ones are evicted,
+ * and the same size again holds the first records of those.
+ *
  * <p>Thread ownership: the task's thread, except for the methods of the listener.
  */
 final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>>, EndOffsetSampler.Listener {
+    static final long DEFAULT_BUFFER_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+
     private static final long WINDOW_BYTES = 16 << 20;
+    private static final int MIN_FETCH_BYTES = 16 << 10;
     private static final long MIN_SAMPLE_INTERVAL_MILLIS = 10;
 
     /** The interval grows by 1 ms for this many samples that the reader lags, so that an hour needs about 5,000. */
@@ -40,7 +46,9 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     private final long switchEndMillis;
     private final Queue<Sample> newSamples = new ConcurrentLinkedQueue<>();
     private final AtomicInteger sampleCount = new AtomicInteger();
+    private final long bufferBytes;
     private long finalSampleIndex = Long.MAX_VALUE;
+    private long useCount;
 
     /** Each producer uses the present partition count within {@code switchTimeoutMillis}. */
     MergingReader(
@@ -48,7 +56,9 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             List<PartitionOffset> partitions,
             ReaderAlignment alignment,
             long switchTimeoutMillis,
+            long bufferBytes,
             Runnable wakeUp) {
+        this.bufferBytes = bufferBytes;
         this.alignment = alignment;
         this.wakeUp = wakeUp;
         queue = new FetchQueue(partitions, alignment, wakeUp);
@@ -58,11 +68,12 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         }
         inputs = partitions.stream()
                 .sorted(Comparator.comparingInt(PartitionOffset::partition))
-                .map(PartitionInput::new)
+                .map(start -> new PartitionInput(start, bufferBytes / partitions.size()))
                 .toList();
         merger = new RecordMerger(
                 inputs.stream().mapToLong(input -> input.closedOffset).toArray(), WINDOW_BYTES);
         switchEndMillis = BrokerClient.getMonotonicMillis() + switchTimeoutMillis;
+        updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
         fetcher.startSampling(queue, partitions.size(), this);
     }
@@ -83,7 +94,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     public int pollRecords(SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
         RuntimeException failure = queue.findFailure();
         takeSamples();
-        inputs.forEach(input -> input.fillWindow(output));
+        for (PartitionInput input : inputs) {
+            input.takeResponses();
+            input.fillWindow(output);
+        }
         int recordCount = 0;
         for (long byteCount = 0;
                 recordCount < maxRecordCount && byteCount < KafkaReader.MAX_POLL_BYTES;
@@ -94,6 +108,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             }
             byteCount += RecordCursor.estimateBytes(record);
             inputs.get(record.partition()).emitRecord(record, output);
+        }
+        evictResponses();
+        if (updateFetchLimits()) {
+            fetcher.wakeUp();
         }
         if (recordCount == 0 && failure != null) {
             throw failure;
@@ -133,7 +151,49 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     public void close() {
         queue.close();
         fetcher.removeReader(queue);
-        inputs.forEach(input -> input.cursor.close());
+        inputs.forEach(input -> input.buffer.close());
+    }
+
+    /** Returns the memory of the responses that the reader has taken from its queue. */
+    long getRetainedBytes() {
+        long byteCount = 0;
+        for (PartitionInput input : inputs) {
+            byteCount += input.buffer.getRetainedBytes();
+        }
+        return byteCount;
+    }
+
+    private void evictResponses() {
+        while (getRetainedBytes() > bufferBytes) {
+            PartitionInput evicted = inputs.stream()
+                    .filter(input -> input.buffer.getRetainedBytes() > 0)
+                    .min(Comparator.comparingLong(input -> input.lastUseIndex))
+                    .orElseThrow();
+            MergeBuffer buffer = evicted.buffer;
+            if (buffer.evictResponses()) {
+                evicted.partitionQueue.setFetchLimitBytes(0);
+                fetcher.rewindPartition(
+                        queue, evicted.partition, buffer.getDecodedOffset(), buffer.getDecodedLeaderEpoch());
+            }
+        }
+    }
+
+    /** Returns whether the limit of a partition was 0 and no longer is. */
+    private boolean updateFetchLimits() {
+        int laggingCount = 0;
+        for (PartitionInput input : inputs) {
+            long endOffset = input.partitionQueue.getEndOffset();
+            laggingCount += endOffset < 0 || endOffset > input.buffer.getDecodedOffset() ? 1 : 0;
+        }
+        // A partition just below its share fetches another one.
+        int shareBytes = (int) Math.max(MIN_FETCH_BYTES, bufferBytes / 2 / Math.max(1, laggingCount));
+        boolean hasResumedFetch = false;
+        for (PartitionInput input : inputs) {
+            int limitBytes = input.buffer.needsFetch(shareBytes) ? shareBytes : 0;
+            hasResumedFetch |= limitBytes > 0 && input.partitionQueue.getFetchLimitBytes() == 0;
+            input.partitionQueue.setFetchLimitBytes(limitBytes);
+        }
+        return hasResumedFetch;
     }
 
     private void takeSamples() {
@@ -150,12 +210,13 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     /** Decodes the responses of one partition into its window. */
     private final class PartitionInput {
         final int partition;
-        final RecordCursor cursor = new RecordCursor();
+        final PartitionQueue partitionQueue;
+        final MergeBuffer buffer;
 
         /** One more than the leader epoch of the batch before the next offset of the output, or 0. */
         int generation;
 
-        /** The position after the last response that was decoded to its end. */
+        /** The position at which {@code buffer} was last found empty. */
         long closedOffset;
 
         int closedGeneration;
@@ -163,15 +224,12 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         /** The next offset of the output. */
         long outputOffset;
 
-        @Nullable
-        FetchedRecords response;
+        long lastUseIndex;
 
-        /** The record of {@code response} that waits for a sample. */
-        @Nullable
-        ConsumerRecord<byte[], byte[]> heldRecord;
-
-        PartitionInput(PartitionOffset start) {
+        PartitionInput(PartitionOffset start, long decodedCapacityBytes) {
             partition = start.partition();
+            partitionQueue = queue.getQueue(partition);
+            buffer = new MergeBuffer(start, decodedCapacityBytes);
             generation = start.generation();
             closedOffset = start.offset();
             outputOffset = start.offset();
@@ -180,42 +238,40 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         void emitRecord(ConsumerRecord<byte[], byte[]> record, SourceOutput<ConsumerRecord<byte[], byte[]>> output) {
             generation = record.leaderEpoch().orElse(-1) + 1;
             outputOffset = record.offset() + 1;
+            lastUseIndex = ++useCount;
             output.emitRecord(partition, record.offset(), record);
             fillWindow(output);
         }
 
-        void fillWindow(SourceOutput<?> output) {
-            while (!merger.isFull(partition)) {
-                ConsumerRecord<byte[], byte[]> record = heldRecord != null ? heldRecord : readRecord();
-                heldRecord = record == null || merger.tryAddRecord(record) ? null : record;
-                if (record == null || heldRecord != null) {
+        /** Empties the queue, whose capacity another partition may need. */
+        void takeResponses() {
+            while (!partitionQueue.entries.isEmpty()) {
+                FetchedRecords response = queue.pollRecords(partitionQueue, fetcher::wakeUp);
+                if (response == null) {
                     break;
                 }
+                buffer.addResponse(response);
+                lastUseIndex = ++useCount;
+            }
+        }
+
+        void fillWindow(SourceOutput<?> output) {
+            while (!merger.isFull(partition)) {
+                ConsumerRecord<byte[], byte[]> record = buffer.peekRecord();
+                if (record == null) {
+                    closedOffset = buffer.getDecodedOffset();
+                    closedGeneration = buffer.getDecodedLeaderEpoch() + 1;
+                    merger.advanceOffset(partition, closedOffset);
+                }
+                if (record == null || !merger.tryAddRecord(record)) {
+                    break;
+                }
+                buffer.removeRecord();
             }
             if (merger.isEmpty(partition) && closedOffset > outputOffset) {
                 generation = closedGeneration;
                 outputOffset = closedOffset;
                 output.advanceOffset(partition, closedOffset);
-            }
-        }
-
-        private @Nullable ConsumerRecord<byte[], byte[]> readRecord() {
-            while (true) {
-                FetchedRecords open = response;
-                if (open != null) {
-                    ConsumerRecord<byte[], byte[]> record = cursor.readRecord();
-                    if (record != null) {
-                        return record;
-                    }
-                    closedOffset = open.getNextOffset();
-                    closedGeneration = open.getLastLeaderEpoch() + 1;
-                    merger.advanceOffset(partition, closedOffset);
-                }
-                response = queue.pollRecords(queue.getQueue(partition), fetcher::wakeUp);
-                if (response == null) {
-                    return null;
-                }
-                cursor.openRecords(response);
             }
         }
     }

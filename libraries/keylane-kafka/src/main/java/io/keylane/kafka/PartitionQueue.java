@@ -16,12 +16,23 @@ final class PartitionQueue {
     final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
     final AtomicLong responseCount = new AtomicLong();
 
+    /** The size of the next fetch, which only a merging reader sets. */
+    private volatile int fetchLimitBytes;
+
     private volatile long endOffset = -1;
     private volatile long endOffsetExpiryMillis = Long.MIN_VALUE;
     private volatile long confirmationMillis = BrokerClient.getMonotonicMillis();
 
     PartitionQueue(PartitionOffset start) {
         partition = start.partition();
+    }
+
+    int getFetchLimitBytes() {
+        return fetchLimitBytes;
+    }
+
+    void setFetchLimitBytes(int limitBytes) {
+        fetchLimitBytes = limitBytes;
     }
 
     long getEndOffset() {

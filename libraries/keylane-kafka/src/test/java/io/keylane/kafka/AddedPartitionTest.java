@@ -8,12 +8,17 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Readers of a topic that has grown from 2 to 3 partitions, which moves keys between all of them. */
 class AddedPartitionTest extends BrokerFixture {
@@ -62,7 +67,9 @@ class AddedPartitionTest extends BrokerFixture {
             produceRound(2, 2_001_000);
             produceRound(3, 2_002_000);
             try (var reader = new TestReader(
-                    starts, wakeUp -> new MergingReader(identifiedTopic, starts, alignment, 0, wakeUp))) {
+                    starts,
+                    wakeUp -> new MergingReader(
+                            identifiedTopic, starts, alignment, 0, MergingReader.DEFAULT_BUFFER_BYTES, wakeUp))) {
                 reader.pollUntil(() -> reader.getResponseCount(2) >= 2);
                 assertThat(alignment.isFinished).isFalse();
                 producer.commitTransaction();
@@ -108,6 +115,102 @@ class AddedPartitionTest extends BrokerFixture {
                 .mapToObj(index -> new ProducerRecord<>(topic, "key-" + index, "0"))
                 .toList());
         assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
+    }
+
+    @Test
+    void suspectsAdditionIfOnlyAnotherPartitionBeginsWithMovedKeys() throws Exception {
+        createEmptyTopic(3);
+        List<String> keys =
+                IntStream.range(0, 200).mapToObj(index -> "key-" + index).toList();
+        List<ProducerRecord<String, String>> formerRecords = keys.stream()
+                .map(key -> new ProducerRecord<>(topic, RecordPartitioner.hashKey(key.getBytes(UTF_8), 2), key, "0"))
+                .toList();
+        broker.produceRecords(formerRecords);
+        broker.deleteRecords(
+                new TopicPartition(topic, 0),
+                formerRecords.stream().filter(record -> record.partition() == 0).count());
+        broker.produceRecords(
+                keys.stream().map(key -> new ProducerRecord<>(topic, key, "1")).toList());
+
+        assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.POSSIBLY_MOVED);
+    }
+
+    @Test
+    void countsMatchingKeysOfAllPartitions() throws Exception {
+        createEmptyTopic(8);
+        broker.produceRecords(IntStream.range(0, 40)
+                .mapToObj(index -> new ProducerRecord<>(topic, "key-" + index, "0"))
+                .toList());
+
+        assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
+    }
+
+    /** The backlog is twice the size of the windows, and each batch exceeds its partition's share of {@code bufferBytes}. */
+    @Test
+    void evictsResponsesBeyondBufferSizeWithoutLosingOrRepeatingRecords() throws Exception {
+        int partitionCount = 8;
+        int recordCount = 3200;
+        long bufferBytes = 2 << 20;
+        createEmptyTopic(partitionCount);
+        Map<String, Object> config =
+                Map.of("bootstrap.servers", broker.getAddress(), "batch.size", 1_000_000, "linger.ms", 10_000);
+        try (var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+            String value = "v".repeat(10_000);
+            for (int index = 0; index < recordCount; index++) {
+                var unused = producer.send(
+                        new ProducerRecord<>(topic, index % partitionCount, START_MILLIS + index, "key", value));
+            }
+        }
+        List<PartitionOffset> starts = source.discoverPartitions();
+        var identifiedTopic =
+                new Fetcher.Topic(cluster.getProperties(), topic, starts.get(0).identity());
+        var alignment = new ManualAlignment(List.of(2, partitionCount));
+        var merging = new AtomicReference<MergingReader>();
+        try (var reader = new TestReader(starts, wakeUp -> {
+            merging.set(new MergingReader(identifiedTopic, starts, alignment, 0, bufferBytes, wakeUp));
+            return merging.get();
+        })) {
+            reader.pollUntil(() -> {
+                assertThat(merging.get().getRetainedBytes()).isLessThanOrEqualTo(bufferBytes);
+                return alignment.isFinished;
+            });
+
+            assertThat(reader.records.stream()
+                            .map(record -> (int) (record.timestamp() - START_MILLIS))
+                            .toList())
+                    .isEqualTo(IntStream.range(0, recordCount).boxed().toList());
+        }
+    }
+
+    /** With an equal share for each partition, the backlog needs over 60 fetches, each of which waits for {@code fetch.max.wait.ms}. */
+    @Test
+    @Timeout(45)
+    void fetchesBacklogOfOnePartitionAmongManyIdleOnes() throws Exception {
+        createEmptyTopic(128);
+        String value = "v".repeat(5000);
+        broker.produceRecords(IntStream.range(0, 800)
+                .mapToObj(index -> new ProducerRecord<>(topic, 7, "key", value))
+                .toList());
+        source = KafkaSource.builder(
+                        createClusterBuilder(broker.getAddress())
+                                .setProperty("fetch.max.wait.ms", "1000")
+                                .build(),
+                        topic)
+                .build();
+        source.setAlignment(new ManualAlignment(List.of(2, 128)));
+        try (TestReader reader = openReader()) {
+            reader.pollUntil(() -> reader.records.size() == 800);
+
+            assertThat(reader.records).map(record -> record.offset()).isSorted().doesNotHaveDuplicates();
+        }
+    }
+
+    private void createEmptyTopic(int partitionCount) {
+        topic += "-empty";
+        broker.createTopic(new NewTopic(topic, partitionCount, (short) 1).configs(Map.of("retention.ms", "-1")));
+        source = KafkaSource.builder(cluster, topic).build();
+        // It waits for all leaders. A producer whose first batch is refused may send its second one first.
+        assertThat(source.discoverPartitions()).hasSize(partitionCount);
     }
 
     private void produceRound(int partitionCount, long delayMillis) throws Exception {

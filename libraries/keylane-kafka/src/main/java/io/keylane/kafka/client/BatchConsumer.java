@@ -80,6 +80,16 @@ public final class BatchConsumer {
         positions.add(new FetchPosition(client, new TopicPartition(topic, partition), offset, leaderEpoch, target));
     }
 
+    /** Moves a partition of {@code target} back. The parameters are those of {@link #addPartition}. */
+    public void rewindPartition(int partition, long offset, int leaderEpoch, FetchTarget target) {
+        for (FetchPosition position : positions) {
+            if (position.getPartition().partition() == partition
+                    && position.getTarget().equals(target)) {
+                position.rewindOffset(offset, leaderEpoch);
+            }
+        }
+    }
+
     /** Samples the first {@code partitionCount} partitions until {@code target} is removed. */
     public void startSampling(FetchTarget target, int partitionCount, EndOffsetSampler.Listener listener) {
         samplersByTarget.put(target, new EndOffsetSampler(client, topic, partitionCount, listener));
@@ -155,17 +165,26 @@ public final class BatchConsumer {
         Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
         int maxPartitionBytes = config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
         boolean acceptsReferral = true;
+        int minBytes = config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG);
+        Map<TopicPartition, FetchRequest.PartitionData> probes = new LinkedHashMap<>();
         for (FetchPosition position : nodePositions) {
-            partitions.put(position.getPartition(), position.beginFetch(view, topicId, maxPartitionBytes));
+            FetchRequest.PartitionData data = position.beginFetch(view, topicId, maxPartitionBytes);
+            (position.isProbe() ? probes : partitions).put(position.getPartition(), data);
             acceptsReferral &= position.acceptsReferral(nowMillis);
+            if (!position.isProbe() && position.hasBacklog() && data.maxBytes < minBytes) {
+                // The broker would delay a backlog that cannot reach fetch.min.bytes.
+                minBytes = 1;
+            }
         }
+        // Only the first partition with records gets a batch that exceeds its limit.
+        partitions.putAll(probes);
         return new FetchRequest.Builder(
                         MIN_FETCH_VERSION,
                         ApiKeys.FETCH.latestVersion(),
                         FetchRequest.CONSUMER_REPLICA_ID,
                         /* replicaEpoch= */ -1,
                         config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
-                        config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
+                        minBytes,
                         partitions)
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
                 .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))

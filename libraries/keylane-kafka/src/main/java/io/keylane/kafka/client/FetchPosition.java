@@ -43,6 +43,7 @@ final class FetchPosition {
     private int missingOffsetEpoch = NO_EPOCH;
 
     private long confirmedEndOffset;
+    private long lastStableOffset;
 
     /** That of the confirmation of {@code confirmedEndOffset}, until the target has got it. */
     private long pendingExpiryMillis = Long.MIN_VALUE;
@@ -87,6 +88,23 @@ final class FetchPosition {
 
     private boolean hasRecordsSince(long millis) {
         return lastRecordsMillis >= millis;
+    }
+
+    boolean isProbe() {
+        return isProbe;
+    }
+
+    /** Returns whether the last response has shown committed records from {@code offset} on. */
+    boolean hasBacklog() {
+        return lastStableOffset > offset;
+    }
+
+    /** A fetch in flight becomes a probe, so that its records are discarded. */
+    void rewindOffset(long newOffset, int leaderEpoch) {
+        offset = newOffset;
+        lastFetchedEpoch = leaderEpoch;
+        isCheckingLastBatch = false;
+        isProbe = true;
     }
 
     boolean acceptsReferral(long nowMillis) {
@@ -144,6 +162,7 @@ final class FetchPosition {
         }
         if (data.highWatermark() >= 0) {
             target.setEndOffset(partition.partition(), data.highWatermark());
+            lastStableOffset = data.lastStableOffset();
         }
         if (isProbe) {
             return null;

@@ -77,8 +77,19 @@ public final class FetchedRecords {
         return byteCount;
     }
 
+    /** Copies the batches out of the response's buffer, which also holds those of other partitions. */
+    public void copyBatches() {
+        ByteBuffer buffer = ByteBuffer.allocate(
+                batches.stream().mapToInt(RecordBatch::sizeInBytes).sum());
+        batches.forEach(batch -> batch.writeTo(buffer));
+        batches.clear();
+        MemoryRecords.readableRecords(buffer.flip())
+                .batches()
+                .forEach(batch -> batches.add((DefaultRecordBatch) batch));
+    }
+
     /** Returns the requested offset. The first batch may begin before it. */
-    long getStartOffset() {
+    public long getStartOffset() {
         return startOffset;
     }
 

@@ -37,9 +37,20 @@ public final class LogScanner {
             long startOffset,
             long endOffset,
             Predicate<RecordBatch> visitor) {
+        scanBatches(retries, partition, startOffset, endOffset, FETCH_BYTES, visitor);
+    }
+
+    /** Each request asks for {@code fetchBytes}, and gets at least one batch. */
+    public static void scanBatches(
+            RetryLoop retries,
+            TopicPartition partition,
+            long startOffset,
+            long endOffset,
+            int fetchBytes,
+            Predicate<RecordBatch> visitor) {
         for (long offset = startOffset; offset < endOffset; ) {
             long fetchOffset = offset;
-            FetchResponseData.PartitionData data = fetchBatches(retries, partition, offset);
+            FetchResponseData.PartitionData data = fetchBatches(retries, partition, offset, fetchBytes);
             Errors error = data == null ? Errors.LEADER_NOT_AVAILABLE : Errors.forCode(data.errorCode());
             if (data != null && error == Errors.NONE) {
                 for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
@@ -77,10 +88,10 @@ public final class LogScanner {
     }
 
     private static FetchResponseData.@Nullable PartitionData fetchBatches(
-            RetryLoop retries, TopicPartition partition, long offset) {
+            RetryLoop retries, TopicPartition partition, long offset, int fetchBytes) {
         Node leader = retries.getClient().getView().findLeader(partition);
         var query = new FetchRequest.PartitionData(
-                Uuid.ZERO_UUID, offset, FetchRequest.INVALID_LOG_START_OFFSET, FETCH_BYTES, Optional.empty());
+                Uuid.ZERO_UUID, offset, FetchRequest.INVALID_LOG_START_OFFSET, fetchBytes, Optional.empty());
         var request = FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 1, Map.of(partition, query));
         FetchResponse response = leader == null ? null : retries.callBroker(leader, request, FetchResponse.class);
         return response == null || response.data().responses().isEmpty()
