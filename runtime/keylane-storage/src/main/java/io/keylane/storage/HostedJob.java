@@ -29,9 +29,9 @@ final class HostedJob {
         this.replica = replica;
         this.availability = new ShardAvailability(replica);
         this.control = new JobControl(context, replica);
-        this.stager = new SegmentStager(context, replica, scheduler);
-        this.reads = new ReadService(context, scheduler);
         this.trimmer = new LogTrimmer(context, replica);
+        this.stager = new SegmentStager(context, replica, trimmer, scheduler);
+        this.reads = new ReadService(context, scheduler);
         this.repair = new JobRepair(context, replica, control, stager, trimmer, throttles);
 
         this.purges = new JobPurges(context, replica, control, trimmer);
@@ -41,6 +41,7 @@ final class HostedJob {
     /** All that a deleted job still does. */
     void releaseResources() {
         reads.endReaders();
+        repair.expireLogRequests();
         repair.closeExpiredSnapshots();
     }
 

@@ -106,7 +106,8 @@ final class SmallBudgetTest {
         peer.getTransport().setHandler((senderName, message) -> responses.add(message));
 
         List<ShardTip> tips = List.of(new ShardTip(0, 10, new CheckpointId(1, 10)), new ShardTip(1, 0, INITIAL));
-        peer.getTransport().sendMessage("a", new SegmentRequest(1, 1, new JobProgress(List.of(), 0), tips));
+        peer.getTransport()
+                .sendMessage("a", new SegmentRequest(1, 1, new JobProgress(List.of(), 0), tips, 8 << 20, false));
         cluster.waitUntil(() -> !responses.isEmpty());
 
         SegmentResponse response = (SegmentResponse) responses.get(0);

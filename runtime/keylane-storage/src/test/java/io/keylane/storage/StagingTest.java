@@ -58,6 +58,21 @@ final class StagingTest {
     }
 
     @Test
+    void retainsNoQueriesWhileLogWriteIsStalled() {
+        cluster.simulation.findRunningNode("a").setLoopDelay(loop -> loop.equals("storage-log") ? 60_000_000_000L : 0);
+        stageValue(FIRST, INITIAL, "one");
+        cluster.runFor(3000);
+        int objectCount = RetainedObjects.countObjects(cluster.nodes.get("a"));
+
+        for (int index = 0; index < 100; index++) {
+            assertThat(probe.isReportedMissing("a", FIRST, INITIAL)).isFalse();
+        }
+        assertThat(RetainedObjects.countObjects(cluster.nodes.get("a"))).isLessThan(objectCount + 50);
+
+        cluster.waitUntil(() -> isAcknowledged(FIRST));
+    }
+
+    @Test
     void acknowledgesOrphanOnlyAfterItsParent() {
         stageValue(SECOND, FIRST, "two");
         assertThat(isAcknowledged(SECOND)).isFalse();

@@ -38,8 +38,14 @@ public sealed interface RepairMessage extends Message {
     /** The requester has {@code shard} committed through {@code committedEpoch}, and staged through {@code tip}. */
     record ShardTip(int shard, long committedEpoch, CheckpointId tip) {}
 
-    /** Asks for the logged segments after each tip, committed or not. */
-    record SegmentRequest(int jobId, long requestId, JobProgress progress, List<ShardTip> tips)
+    /**
+     * Asks for the logged segments after each tip, committed or not.
+     *
+     * @param maxPageBytes the memory that the requester has reserved; only a single record may exceed it
+     * @param isThrottled whether the repair rate applies; above it, the response is empty and not the last
+     */
+    record SegmentRequest(
+            int jobId, long requestId, JobProgress progress, List<ShardTip> tips, int maxPageBytes, boolean isThrottled)
             implements RepairMessage {}
 
     /**
@@ -90,7 +96,13 @@ public sealed interface RepairMessage extends Message {
     record OutboxRange(int shard, CheckpointId position, long afterEpoch, long throughEpoch, List<Outbox> outboxes) {}
 
     /** Asks for the unpublished outboxes that precede an imported snapshot. Its ranges have no outboxes. */
-    record OutboxCopyRequest(int jobId, long requestId, JobProgress progress, List<OutboxRange> ranges)
+    record OutboxCopyRequest(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            List<OutboxRange> ranges,
+            int maxPageBytes,
+            boolean isThrottled)
             implements RepairMessage {}
 
     /** A range may have a higher {@code afterEpoch} than requested, or be missing. */

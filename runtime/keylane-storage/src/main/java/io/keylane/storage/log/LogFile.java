@@ -18,6 +18,8 @@ public final class LogFile {
     private final String name;
     private final List<LogEntry> entries = new ArrayList<>();
     private CheckpointId maxCheckpoint = CheckpointId.INITIAL;
+    private @Nullable CheckpointId minCheckpoint;
+    private boolean hasCopiedOutboxes;
     private long maxEpoch;
     private long weightBytes;
     private boolean hasUnreadableBytes;
@@ -43,8 +45,13 @@ public final class LogFile {
         if (entry.getCheckpoint().isAfter(maxCheckpoint)) {
             maxCheckpoint = entry.getCheckpoint();
         }
+        if (record instanceof LogRecord.Segments
+                && (minCheckpoint == null || minCheckpoint.isAfter(entry.getCheckpoint()))) {
+            minCheckpoint = entry.getCheckpoint();
+        }
         maxEpoch = Math.max(maxEpoch, entry.getCheckpoint().epoch());
         if (record instanceof LogRecord.Outboxes outboxes) {
+            hasCopiedOutboxes = true;
             for (OutboxRange range : outboxes.ranges()) {
                 maxEpoch = Math.max(maxEpoch, range.throughEpoch());
             }
@@ -66,6 +73,16 @@ public final class LogFile {
 
     public List<LogEntry> getEntries() {
         return entries;
+    }
+
+    /** Returns null if the file has no segment. */
+    public @Nullable CheckpointId getMinCheckpoint() {
+        return minCheckpoint;
+    }
+
+    /** Returns whether the file has outboxes without their segments. */
+    public boolean hasCopiedOutboxes() {
+        return hasCopiedOutboxes;
     }
 
     public CheckpointId getMaxCheckpoint() {

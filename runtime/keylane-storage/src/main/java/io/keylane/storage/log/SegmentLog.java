@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * The log of one job, with group commit: the records that arrive during one fsync share the next.
  *
  * <p>Records become durable in order. A group that fails is retried until it succeeds. Recovered files are never
- * appended to.
+ * appended to. Each attempt starts a file, so that the files of an aborted one can be deleted.
  *
  * <p>Thread ownership: the main loop. Only {@link #addRecoveredFile} runs earlier, during recovery.
  */
@@ -66,7 +66,7 @@ public final class SegmentLog {
     }
 
     public LogEntry appendRecord(LogRecord record) {
-        if (!isLastFileWritable || isLastFileFull()) {
+        if (!isLastFileWritable || isLastFileFull() || startsAttempt(record)) {
             files.add(new LogFile(jobId, files.isEmpty() ? 1 : getLastFile().getNumber() + 1));
             isLastFileWritable = true;
             enqueueRecord(stateSupplier.get());
@@ -130,10 +130,11 @@ public final class SegmentLog {
 
     /** Returns whether the oldest file is followed by a durable record, and so by a later copy of the job's state. */
     public boolean hasDeletableFile() {
-        return files.stream()
-                .skip(1)
-                .anyMatch(file -> !file.getEntries().isEmpty()
-                        && isDurable(file.getEntries().get(0)));
+        return files.stream().skip(1).anyMatch(this::hasDurableRecord);
+    }
+
+    public boolean hasDurableRecord(LogFile file) {
+        return !file.getEntries().isEmpty() && isDurable(file.getEntries().get(0));
     }
 
     /** Makes the next record start a file, and returns the number of the last one before it. */
@@ -144,7 +145,12 @@ public final class SegmentLog {
 
     /** Requires {@link #hasDeletableFile}, or a log that is durable and gets no further record. */
     public void deleteOldestFile() {
-        LogFile file = files.remove(0);
+        deleteFile(files.get(0));
+    }
+
+    /** Requires that a later file has a durable record. Deletions become durable in the order of the calls. */
+    public void deleteFile(LogFile file) {
+        files.remove(file);
         diskBytes -= file.getEntries().stream().mapToLong(LogEntry::getLength).sum();
         // The copy loop first finishes the reads that it was given. On the log loop, deletions would delay group
         // commits.
@@ -165,6 +171,21 @@ public final class SegmentLog {
                 && isDurable(file.getEntries().get(0));
     }
 
+    private boolean startsAttempt(LogRecord record) {
+        return record instanceof LogRecord.Segments segments
+                && getLastFile().getMinCheckpoint() != null
+                && segments.batch().checkpoint().attempt()
+                        > getLastFile().getMaxCheckpoint().attempt();
+    }
+
+    /** Returns whether the next record to write is the job's state at the start of a file. */
+    private boolean isAtFileStart() {
+        LogEntry next = pendingRecords.element().entry();
+        return files.stream()
+                .anyMatch(file ->
+                        !file.getEntries().isEmpty() && file.getEntries().get(0).equals(next));
+    }
+
     private LogFile getLastFile() {
         return files.get(files.size() - 1);
     }
@@ -181,17 +202,22 @@ public final class SegmentLog {
         String fileName = pendingRecords.element().entry().getFileName();
         List<PendingRecord> group = new ArrayList<>();
         long groupBytes = 0;
+        // The first record alone may fit on a full disk, and makes the earlier files deletable.
+        boolean isStateOnly = !failure.isEmpty() && pendingRecords.size() > 1 && isAtFileStart();
         for (PendingRecord pending : pendingRecords) {
             if (groupBytes >= MAX_GROUP_BYTES || !pending.entry().getFileName().equals(fileName)) {
                 break;
             }
             group.add(pending);
             groupBytes += pending.weightBytes();
+            if (isStateOnly) {
+                break;
+            }
         }
         context.runTask(context.getLogLoop(), () -> {
             try {
                 writer.writeRecords(group);
-                context.runOnMainLoop(() -> completeGroup(group.size()));
+                context.runOnMainLoop(() -> completeGroup(group.size(), isStateOnly));
             } catch (IOException exception) {
                 context.runOnMainLoop(() -> handleWriteFailure(fileName, exception));
             }
@@ -206,8 +232,8 @@ public final class SegmentLog {
         context.schedule(context.getSettings().diskRetryNanos(), this::writeNextGroup);
     }
 
-    private void completeGroup(int recordCount) {
-        if (!failure.isEmpty()) {
+    private void completeGroup(int recordCount, boolean isStateOnly) {
+        if (!failure.isEmpty() && !isStateOnly) {
             LOGGER.info("The log of job {} is writable again", jobId);
             failure = "";
         }

@@ -62,8 +62,8 @@ public final class JobRepair {
         this.control = control;
         this.stager = stager;
         this.peers = new PeerReplicas(context, job, control, trimmer);
-        this.logClient = new LogClient(context, job, control, stager, repairs);
-        this.logServer = new LogServer(context, job);
+        this.logClient = new LogClient(context, job, control, stager, trimmer, peers, throttles, repairs);
+        this.logServer = new LogServer(context, job, throttles.outgoing);
         this.snapshotClient = new SnapshotClient(context, job, peers, logClient, throttles.incoming, repairs);
         this.snapshotServer = new SnapshotServer(context, job, throttles.outgoing);
         this.backupServer = new BackupServer(context, job, throttles.backups);
@@ -153,6 +153,11 @@ public final class JobRepair {
             snapshotClient.repairShards();
             isIdle = isCurrent && snapshotClient.isIdle() && repairs.stream().allMatch(ShardRepair::isIdle);
         }
+    }
+
+    /** Called periodically for a deleted job, whose responses no longer arrive. */
+    public void expireLogRequests() {
+        logClient.expireRequests();
     }
 
     /** Called periodically, also for a deleted job. */

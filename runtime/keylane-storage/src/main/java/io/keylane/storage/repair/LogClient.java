@@ -12,6 +12,7 @@ import io.keylane.protocol.message.RepairMessage.ShardTip;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.SegmentStager;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
@@ -22,21 +23,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /**
- * Copies the segments and the unpublished outboxes that one job's shards lack from their peers' logs. It is not
- * throttled, since a throttled log copy might never overtake the live stream.
+ * Copies the segments and the unpublished outboxes that one job's shards lack from their peers' logs.
+ *
+ * <p>The repair rate applies to what a shard had missed when its repair began. It does not apply to later segments,
+ * which replace the live stream: at a lower rate than the job's, the copy would never end. Nor does the first page wait
+ * for it, so that a long repair delays no short one.
  *
  * <p>Thread ownership: the main loop.
  */
 final class LogClient {
+    /** Well below the transport's send buffer. */
+    private static final int MAX_PAGE_BYTES = 8 << 20;
+
+    private record PageRequest(List<ShardRepair> repairs, int reservedBytes, boolean isThrottled) {}
+
     private final StorageContext context;
     private final JobReplica job;
     private final JobControl control;
     private final SegmentStager stager;
+    private final LogTrimmer trimmer;
+    private final PeerReplicas peers;
+    private final RepairThrottle throttle;
+    private final LogPageBudget pageBudget;
     private final List<ShardRepair> repairs;
-    private final OpenRequests<List<ShardRepair>> segmentRequests;
-    private final OpenRequests<List<ShardRepair>> outboxRequests;
+    private final OpenRequests<PageRequest> segmentRequests;
+    private final OpenRequests<PageRequest> outboxRequests;
 
     /** {@code repairs} has the job's shards by index. */
     LogClient(
@@ -44,11 +58,18 @@ final class LogClient {
             JobReplica job,
             JobControl control,
             SegmentStager stager,
+            LogTrimmer trimmer,
+            PeerReplicas peers,
+            NodeThrottles throttles,
             List<ShardRepair> repairs) {
         this.context = context;
         this.job = job;
         this.control = control;
         this.stager = stager;
+        this.trimmer = trimmer;
+        this.peers = peers;
+        this.throttle = throttles.incoming;
+        this.pageBudget = throttles.logPages;
         this.repairs = repairs;
         this.segmentRequests = new OpenRequests<>(context);
         this.outboxRequests = new OpenRequests<>(context);
@@ -56,11 +77,18 @@ final class LogClient {
 
     /** Called periodically. */
     void repairShards() {
-        for (OpenRequests<List<ShardRepair>> requests : List.of(segmentRequests, outboxRequests)) {
-            requests.removeExpired().values().forEach(requested -> recordOutcomes(requested, new BitSet(), true));
-        }
+        expireRequests();
         repairs.forEach(repair -> repair.isBackingOff = false);
         sendRequests();
+    }
+
+    void expireRequests() {
+        for (OpenRequests<PageRequest> requests : List.of(segmentRequests, outboxRequests)) {
+            for (PageRequest request : requests.removeExpired().values()) {
+                pageBudget.releaseBytes(request.reservedBytes);
+                recordOutcomes(request.repairs, new BitSet(), true);
+            }
+        }
     }
 
     void handleDisconnect(String peer) {
@@ -76,33 +104,51 @@ final class LogClient {
 
     private void sendRequests() {
         BitSet stalledShards = stager.findStalledShards();
-        if (!job.canAcceptRepair()) {
+        if (!job.canAcceptRepair() || !trimmer.hasSpaceForRepair()) {
             return;
         }
         CheckpointId overdueCommit =
                 control.findCommitOlderThan(context.getSettings().repair().delayNanos());
+        boolean isWithinRate = throttle.allowsRequest(context.getNanos());
         Map<String, List<ShardRepair>> segmentRepairsByPeer = new TreeMap<>();
         Map<String, List<ShardRepair>> outboxRepairsByPeer = new TreeMap<>();
         for (ShardRepair repair : repairs) {
             ShardReplica shard = repair.shard;
             boolean isLive = shard.getState() == ShardReplica.State.LIVE;
-            if (repair.isInLogTransfer || repair.isBackingOff || !shard.isOwned() || !shard.acceptsSegments()) {
+            if (!shard.isOwned() || !shard.acceptsSegments()) {
+                repair.backlogEnd = null;
+                continue;
+            }
+            if (repair.isInLogTransfer || repair.isBackingOff) {
                 continue;
             }
             if (repair.hasRemainingSegments || shard.isBehind(overdueCommit) || stalledShards.get(shard.getIndex())) {
-                if (!isLive || !repair.needsSnapshot()) {
+                if ((!isLive || !repair.needsSnapshot()) && (isWithinRate || !isThrottled(repair))) {
                     addRepair(segmentRepairsByPeer, repair);
                 }
             } else if (isLive
                     && shard.getHistory().getOutboxFloorEpoch()
                             > job.getProgress().getPublishedEpoch()) {
-                addRepair(outboxRepairsByPeer, repair);
+                if (isWithinRate || !isSubjectToRate(repair)) {
+                    addRepair(outboxRepairsByPeer, repair);
+                }
             } else {
+                repair.backlogEnd = null;
                 repair.recordSuccess();
             }
         }
-        sendRequests(segmentRequests, segmentRepairsByPeer, this::createSegmentRequest);
-        sendRequests(outboxRequests, outboxRepairsByPeer, this::createOutboxRequest);
+        sendRequests(segmentRequests, segmentRepairsByPeer, this::isThrottled, this::createSegmentRequest);
+        sendRequests(outboxRequests, outboxRepairsByPeer, this::isSubjectToRate, this::createOutboxRequest);
+    }
+
+    /** The segments that an importing shard logs all follow its snapshot. */
+    private boolean isSubjectToRate(ShardRepair repair) {
+        return repair.shard.getState() == ShardReplica.State.LIVE && !peers.isNeededForQuorum(repair.shard);
+    }
+
+    /** Returns whether the next page of segments must wait for the repair rate. */
+    private boolean isThrottled(ShardRepair repair) {
+        return repair.backlogEnd != null && repair.backlogEnd.isAfter(repair.shard.getTip()) && isSubjectToRate(repair);
     }
 
     private static void addRepair(Map<String, List<ShardRepair>> repairsByPeer, ShardRepair repair) {
@@ -112,28 +158,41 @@ final class LogClient {
     }
 
     private void sendRequests(
-            OpenRequests<List<ShardRepair>> requests,
+            OpenRequests<PageRequest> requests,
             Map<String, List<ShardRepair>> repairsByPeer,
-            BiFunction<Long, List<ShardRepair>, RepairMessage> requestFactory) {
+            Predicate<ShardRepair> throttleCondition,
+            BiFunction<Long, PageRequest, RepairMessage> requestFactory) {
         repairsByPeer.forEach((peer, selected) -> {
             if (!requests.isOpen(peer)) {
                 selected.forEach(repair -> repair.isInLogTransfer = true);
-                context.sendMessage(peer, requestFactory.apply(requests.addRequest(peer, selected), selected));
+                boolean isThrottled = selected.stream().anyMatch(throttleCondition);
+                long maxBytes = isThrottled
+                        ? Math.min(
+                                MAX_PAGE_BYTES, context.getSettings().repair().bytesPerSecond())
+                        : MAX_PAGE_BYTES;
+                PageRequest request = new PageRequest(selected, pageBudget.reserveBytes(maxBytes), isThrottled);
+                context.sendMessage(peer, requestFactory.apply(requests.addRequest(peer, request), request));
             }
         });
     }
 
-    private SegmentRequest createSegmentRequest(long requestId, List<ShardRepair> selected) {
-        List<ShardTip> tips = selected.stream()
+    private SegmentRequest createSegmentRequest(long requestId, PageRequest request) {
+        List<ShardTip> tips = request.repairs.stream()
                 .map(repair -> repair.shard)
                 .map(shard ->
                         new ShardTip(shard.getIndex(), shard.getCommitted().epoch(), shard.getTip()))
                 .toList();
-        return new SegmentRequest(job.getJobId(), requestId, job.getProgress().toMessage(), tips);
+        return new SegmentRequest(
+                job.getJobId(),
+                requestId,
+                job.getProgress().toMessage(),
+                tips,
+                request.reservedBytes,
+                request.isThrottled);
     }
 
-    private OutboxCopyRequest createOutboxRequest(long requestId, List<ShardRepair> selected) {
-        List<OutboxRange> ranges = selected.stream()
+    private OutboxCopyRequest createOutboxRequest(long requestId, PageRequest request) {
+        List<OutboxRange> ranges = request.repairs.stream()
                 .map(repair -> repair.shard)
                 .map(shard -> new OutboxRange(
                         shard.getIndex(),
@@ -143,23 +202,49 @@ final class LogClient {
                         List.of()))
                 .toList();
         return new OutboxCopyRequest(
-                job.getJobId(), requestId, job.getProgress().toMessage(), ranges);
+                job.getJobId(),
+                requestId,
+                job.getProgress().toMessage(),
+                ranges,
+                request.reservedBytes,
+                request.isThrottled);
     }
 
     void handleSegments(String peer, SegmentResponse response) {
-        List<ShardRepair> requested = segmentRequests.acceptResponse(peer, response.requestId());
-        if (requested == null) {
+        PageRequest request = segmentRequests.acceptResponse(peer, response.requestId());
+        if (request == null) {
             return;
+        }
+        pageBudget.releaseBytes(request.reservedBytes);
+        List<ShardRepair> requested = request.repairs;
+        if (request.isThrottled && response.batches().isEmpty() && !response.isLast()) {
+            // The peer has exceeded its rate.
+            for (ShardRepair repair : requested) {
+                repair.isInLogTransfer = false;
+                repair.isBackingOff = true;
+            }
+            return;
+        }
+        BitSet chargedShards = new BitSet();
+        for (ShardRepair repair : requested) {
+            if (repair.backlogEnd == null) {
+                repair.backlogEnd = job.getProgress().getHighestCommit();
+            }
+            chargedShards.set(repair.shard.getIndex(), isThrottled(repair));
         }
         BitSet advancedShards = new BitSet();
         long byteCount = 0;
+        long chargedBytes = 0;
         for (SegmentBatch batch : response.batches()) {
             for (Segment segment : job.appendSegments(batch)) {
                 advancedShards.set(segment.shard());
-                byteCount += (long) segment.entries().length + segment.outbox().length;
+                long segmentBytes = (long) segment.entries().length + segment.outbox().length;
+                byteCount += segmentBytes;
+                chargedBytes += chargedShards.get(segment.shard()) ? segmentBytes : 0;
             }
         }
         context.getMetrics().repairedBytes.increment((double) byteCount);
+        throttle.recordBytes(chargedBytes, context.getNanos());
         for (ShardRepair repair : requested) {
             repair.hasRemainingSegments = !response.isLast();
             if (Arrays.binarySearch(response.snapshotShards(), repair.shard.getIndex()) >= 0) {
@@ -172,10 +257,11 @@ final class LogClient {
     }
 
     void handleOutboxes(String peer, OutboxCopyResponse response) {
-        List<ShardRepair> requested = outboxRequests.acceptResponse(peer, response.requestId());
-        if (requested == null) {
+        PageRequest request = outboxRequests.acceptResponse(peer, response.requestId());
+        if (request == null) {
             return;
         }
+        pageBudget.releaseBytes(request.reservedBytes);
         BitSet advancedShards = new BitSet();
         List<OutboxRange> ranges = new ArrayList<>();
         for (OutboxRange range : response.ranges()) {
@@ -183,14 +269,17 @@ final class LogClient {
             if (shard != null && shard.getHistory().isAdjacent(range)) {
                 ranges.add(range);
                 advancedShards.set(range.shard());
-                range.outboxes()
-                        .forEach(outbox -> context.getMetrics().repairedBytes.increment(outbox.bytes().length));
+                long byteCount = range.outboxes().stream()
+                        .mapToLong(outbox -> outbox.bytes().length)
+                        .sum();
+                context.getMetrics().repairedBytes.increment((double) byteCount);
+                throttle.recordBytes(request.isThrottled ? byteCount : 0, context.getNanos());
             }
         }
         if (!ranges.isEmpty()) {
             job.appendOutboxes(ranges);
         }
-        recordOutcomes(requested, advancedShards, false);
+        recordOutcomes(request.repairs, advancedShards, false);
         job.recordRepairPage();
         continueChains();
     }

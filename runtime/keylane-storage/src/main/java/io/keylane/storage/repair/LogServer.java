@@ -31,20 +31,17 @@ final class LogServer {
     /** With fewer epochs per round trip and fsync, repair might be no faster than the live segments. */
     private static final int MIN_PAGE_EPOCH_COUNT = 8;
 
-    /** The size at which a page ends even with fewer epochs, well below the transport's send buffer. */
-    private static final int MAX_EXTENDED_PAGE_BYTES = 8 << 20;
-
     private record Selection(LogEntry entry, BitSet shards) {}
 
     private final StorageContext context;
     private final JobReplica job;
-
+    private final RepairThrottle throttle;
     private final int pageBytes;
 
-    LogServer(StorageContext context, JobReplica job) {
+    LogServer(StorageContext context, JobReplica job, RepairThrottle throttle) {
         this.context = context;
         this.job = job;
-
+        this.throttle = throttle;
         this.pageBytes = context.getSettings().repair().pageBytes();
     }
 
@@ -66,9 +63,19 @@ final class LogServer {
             }
         }
         List<Selection> selections = new ArrayList<>();
-        boolean isLast = lowestTip == null || selectRecords(tips, lowestTip, selections);
+        boolean isLast = lowestTip == null
+                || (isWithinRate(request.isThrottled())
+                        && selectRecords(tips, lowestTip, request.maxPageBytes(), selections));
 
         context.computeResult(context.getCopyLoop(), () -> readBatches(selections), batches -> {
+            if (request.isThrottled()) {
+                throttle.recordBytes(
+                        batches.stream()
+                                .flatMap(batch -> batch.segments().stream())
+                                .mapToLong(segment -> (long) segment.entries().length + segment.outbox().length)
+                                .sum(),
+                        context.getNanos());
+            }
             if (batches.size() < selections.size()) {
                 discardCorruptRecord(selections.get(batches.size()).entry);
             }
@@ -87,7 +94,9 @@ final class LogServer {
     void handleOutboxRequest(String peer, OutboxCopyRequest request) {
         List<OutboxPage> pages = new ArrayList<>();
         List<CheckpointId> positions = new ArrayList<>();
-        long remainingBytes = job.getLog().getFailure().isEmpty() ? pageBytes : 0;
+        long remainingBytes = job.getLog().getFailure().isEmpty() && isWithinRate(request.isThrottled())
+                ? Math.min(pageBytes, request.maxPageBytes())
+                : 0;
         for (OutboxRange range : request.ranges()) {
             ShardReplica shard = job.findShard(range.shard());
             if (remainingBytes > 0 && shard != null && shard.getCommitted().epoch() >= range.throughEpoch()) {
@@ -103,6 +112,10 @@ final class LogServer {
             List<OutboxRange> ranges = new ArrayList<>();
             for (int index = 0; index < pages.size(); index++) {
                 OutboxPage page = pages.get(index);
+                if (request.isThrottled()) {
+                    page.getOutboxes()
+                            .forEach(outbox -> throttle.recordBytes(outbox.bytes().length, context.getNanos()));
+                }
                 if (!page.isCorrupt()) {
                     ranges.add(new OutboxRange(
                             page.getShardIndex(),
@@ -122,8 +135,13 @@ final class LogServer {
         });
     }
 
+    private boolean isWithinRate(boolean isThrottled) {
+        return !isThrottled || throttle.allowsRequest(context.getNanos());
+    }
+
     /** Adds one page of the durable records after the tips, and returns whether these are all. */
-    private boolean selectRecords(@Nullable CheckpointId[] tips, CheckpointId lowestTip, List<Selection> selections) {
+    private boolean selectRecords(
+            @Nullable CheckpointId[] tips, CheckpointId lowestTip, int maxPageBytes, List<Selection> selections) {
         long selectedBytes = 0;
         for (LogFile file : job.getLog().getFiles()) {
             for (LogEntry entry :
@@ -135,14 +153,14 @@ final class LogServer {
                 if (!shards.isEmpty()) {
                     // Not the lowest tip: repair may have put that shard's records much later in this log.
                     LogEntry firstEntry = selections.isEmpty() ? entry : selections.get(0).entry;
-                    boolean needsMoreEpochs = selectedBytes < MAX_EXTENDED_PAGE_BYTES
-                            && entry.getCheckpoint().epoch()
-                                    < firstEntry.getCheckpoint().epoch() + MIN_PAGE_EPOCH_COUNT;
-                    if (selectedBytes >= pageBytes && !needsMoreEpochs) {
+                    boolean needsMoreEpochs = entry.getCheckpoint().epoch()
+                            < firstEntry.getCheckpoint().epoch() + MIN_PAGE_EPOCH_COUNT;
+                    boolean isPageFull = selectedBytes >= pageBytes && !needsMoreEpochs;
+                    selectedBytes += entry.getLength() + (long) shards.cardinality() * LogRecord.SEGMENT_OVERHEAD_BYTES;
+                    if (isPageFull || (selectedBytes > maxPageBytes && !selections.isEmpty())) {
                         return false;
                     }
                     selections.add(new Selection(entry, shards));
-                    selectedBytes += entry.getLength() + (long) shards.cardinality() * LogRecord.SEGMENT_OVERHEAD_BYTES;
                 }
             }
         }

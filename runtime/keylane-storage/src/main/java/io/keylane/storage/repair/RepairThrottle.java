@@ -2,7 +2,7 @@ package io.keylane.storage.repair;
 
 import java.util.concurrent.TimeUnit;
 
-/** Limits the rate of snapshot copies to or from one node. Thread ownership: the main loop. */
+/** Limits the rate of repairs to or from one node. Thread ownership: the main loop. */
 final class RepairThrottle {
     /** Unused time up to this long counts as credit, so that the polling interval does not lower the rate. */
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

@@ -20,6 +20,10 @@ final class ShardRepair {
      */
     boolean hasRemainingSegments;
 
+    /** The job's highest commit when a peer first answered this repair; null until then. */
+    @Nullable
+    CheckpointId backlogEnd;
+
     /** The tool that offers this replica from a savepoint, until a copy from it fails. */
     @Nullable
     String restoreTool;
@@ -62,7 +66,12 @@ final class ShardRepair {
 
     /** Returns whether no earlier repair has left any state. */
     boolean isIdle() {
-        return !isInLogTransfer && !isBackingOff && !hasRemainingSegments && !hasSnapshotOffer && logFailureCount == 0;
+        return backlogEnd == null
+                && !isInLogTransfer
+                && !isBackingOff
+                && !hasRemainingSegments
+                && !hasSnapshotOffer
+                && logFailureCount == 0;
     }
 
     void recordSnapshotOffer(String peer) {
@@ -80,6 +89,7 @@ final class ShardRepair {
     void recordLogFailure() {
         isBackingOff = true;
         hasRemainingSegments = false;
+        backlogEnd = null;
         logFailureCount++;
         logPeerIndex++;
     }

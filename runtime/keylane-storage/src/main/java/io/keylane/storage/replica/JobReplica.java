@@ -60,7 +60,7 @@ public final class JobReplica {
         this.jobId = jobId;
         this.log = new SegmentLog(context, jobId, this::createState);
         this.pins = new PinnedSnapshots(context, shards);
-        this.applier = new SegmentApplier(context, log, pins, this::markDamaged);
+        this.applier = new SegmentApplier(context, log, pins, shards, this::markDamaged);
     }
 
     public int getJobId() {
@@ -149,6 +149,7 @@ public final class JobReplica {
     void learnLineage(CheckpointId checkpoint, CheckpointId parent) {
         progress.raiseAttempt(checkpoint.attempt());
         if (parent.attempt() != checkpoint.attempt()) {
+            progress.recordAttemptStart(checkpoint.attempt(), parent);
             learnCommit(parent);
         }
     }
@@ -251,6 +252,33 @@ public final class JobReplica {
         discardSegments(shard.staged);
         shard.committed = shard.durable;
         shard.getHistory().resetTo(shard.durable);
+    }
+
+    /** Rewinds each chain that ends in an aborted attempt, so that no later segment continues a deleted one. */
+    void discardAbortedSegments() {
+        for (ShardReplica shard : shards) {
+            while (!shard.staged.isEmpty() && progress.areAborted(shard.getTip(), shard.getTip())) {
+                applier.releaseMemory(shard.staged.removeLast());
+            }
+            ShardHistory history = shard.getHistory();
+            if (progress.areAborted(history.getTip(), history.getTip())) {
+                history.rewindTo(progress.getAttemptParent());
+            }
+        }
+    }
+
+    /** Returns whether {@code shard} is damaged, and a checkpoint after its segments has completed without this node. */
+    boolean isSuperseded(ShardReplica shard) {
+        return shard.state == State.DAMAGED && progress.getHighestCommit().isAfter(shard.getTip());
+    }
+
+    /** Keeps an import from continuing with segments whose records may be deleted. */
+    void releaseSupersededShards() {
+        for (ShardReplica shard : shards) {
+            if (isSuperseded(shard)) {
+                discardSegments(shard.staged);
+            }
+        }
     }
 
     /** Gives the applier the next deferred segments of each imported shard. Called periodically. */

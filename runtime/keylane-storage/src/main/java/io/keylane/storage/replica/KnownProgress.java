@@ -16,6 +16,11 @@ public final class KnownProgress {
     private int highestAttempt;
     private long publishedEpoch;
 
+    /** The highest attempt whose first segment has arrived, and the checkpoint from which it has started. */
+    private int startedAttempt;
+
+    private CheckpointId attemptParent = CheckpointId.INITIAL;
+
     /** An epoch alone proves nothing: the same epoch of another attempt may have been aborted. */
     boolean isCommitted(CheckpointId checkpoint) {
         CheckpointId commit = checkpoint.attempt() == highestCommit.attempt()
@@ -31,6 +36,26 @@ public final class KnownProgress {
             highestCommit = commit;
         }
         raiseAttempt(commit.attempt());
+    }
+
+    void recordAttemptStart(int attempt, CheckpointId parent) {
+        if (attempt > startedAttempt) {
+            startedAttempt = attempt;
+            attemptParent = parent;
+        }
+    }
+
+    /** Returns the checkpoint that precedes those for which {@link #areAborted} is true. */
+    CheckpointId getAttemptParent() {
+        return attemptParent;
+    }
+
+    /** Returns true only if no checkpoint from {@code first} through {@code last} can ever commit. */
+    boolean areAborted(CheckpointId first, CheckpointId last) {
+        return first.isAfter(attemptParent)
+                && last.attempt() < startedAttempt
+                && commitsByAttempt.subMap(first.attempt(), startedAttempt).values().stream()
+                        .noneMatch(commit -> commit.isAfter(attemptParent));
     }
 
     void raiseAttempt(int attempt) {

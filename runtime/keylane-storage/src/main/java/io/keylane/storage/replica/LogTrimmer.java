@@ -6,11 +6,13 @@ import io.keylane.storage.log.SegmentLog;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.runtime.StorageSettings;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Deletes the oldest files of one job's log. A file is needed until the store has flushed its segments and its output
- * is published. Beyond that, files are kept for peers, up to {@code retainedBytes}.
+ * is published. Beyond that, files are kept for peers, up to {@code retainedBytes}. A file of
+ * aborted segments is deleted at once, wherever it is.
  *
  * <p>The limits shrink with the disk's free space, so that a flush always fits. If the disk is full nevertheless, the log
  * also gives up the segments that all other replicas have flushed.
@@ -45,6 +47,9 @@ public final class LogTrimmer {
     /** The weight of the log that would fill the free space. Small segments weigh many times their size. */
     private long freeWeightBytes = Long.MAX_VALUE;
 
+    /** The size of the log when {@code freeBytes} was measured. */
+    private long measuredLogBytes;
+
     private boolean isMeasuringDisk;
 
     public LogTrimmer(StorageContext context, JobReplica job) {
@@ -68,6 +73,7 @@ public final class LogTrimmer {
     /** Called periodically. */
     public void trimLog() {
         measureDisk();
+        deleteAbortedFiles();
         long appendedBytes = deletedBytes + getWeightBytes();
         // A poll visits every shard, so it waits until time has passed or the log has grown.
         boolean isDue = context.getNanos() - nextPollNanos >= 0 || appendedBytes >= nextPollBytes;
@@ -90,6 +96,7 @@ public final class LogTrimmer {
                 }
             }
             suspendLongImports();
+            job.releaseSupersededShards();
             deleteFiles();
             requestFlushes();
         });
@@ -100,18 +107,42 @@ public final class LogTrimmer {
             return;
         }
         isMeasuringDisk = true;
+        long logBytes = log.getDiskBytes();
         context.computeResult(context.getCopyLoop(), context.getDisk()::getFreeBytes, byteCount -> {
             freeBytes = byteCount;
+            measuredLogBytes = logBytes;
             freeWeightBytes = (long) ((double) byteCount * (getWeightBytes() + 1.0) / (log.getDiskBytes() + 1.0));
-            // Only whole files can be deleted.
+            // Only whole files can be deleted, and only if another one follows.
             List<LogFile> files = log.getFiles();
-            if (!isDiskFull()
+            if (log.getFailure().isEmpty()
+                    && job.getShards().stream().anyMatch(ShardReplica::isOwned)
                     && !files.isEmpty()
+                    && files.get(files.size() - 1).getMinCheckpoint() != null
                     && files.get(files.size() - 1).getWeightBytes() > freeWeightBytes / 4) {
-                log.closeLastFile();
+                job.startLogFile();
             }
             context.schedule(context.getSettings().repair().lagNanos(), () -> isMeasuringDisk = false);
         });
+    }
+
+    /**
+     * Returns false while the segments that await a flush take over two thirds of the free space. That is above the limit
+     * at which their flush is requested, so the condition ends by itself.
+     */
+    public boolean hasSpaceForRepair() {
+        long remainingBytes = freeBytes - Math.max(0, log.getDiskBytes() - measuredLogBytes) - log.getPendingBytes();
+        double maxBytes = (double) remainingBytes * 2 / 3;
+        if (log.getDiskBytes() <= maxBytes) {
+            return true;
+        }
+        long unflushedWeightBytes = job.getShards().stream()
+                .filter(shard -> shard.state == ShardReplica.State.LIVE && shard.committed.isAfter(shard.durable))
+                .map(ShardReplica::getDurable)
+                .min(Comparator.naturalOrder())
+                .map(this::getBytesAfter)
+                .orElse(0L);
+        double unflushedBytes = (double) unflushedWeightBytes * (log.getDiskBytes() + 1.0) / (getWeightBytes() + 1.0);
+        return unflushedWeightBytes == 0 || unflushedBytes <= maxBytes;
     }
 
     /** Returns the epoch through which peers should flush so that a full disk can delete its closed files, or 0. */
@@ -150,7 +181,9 @@ public final class LogTrimmer {
     }
 
     private boolean needsFile(ShardReplica shard, LogFile file) {
-        if (!shard.getTip().isAfter(shard.durable) || !file.getMaxCheckpoint().isAfter(shard.durable)) {
+        if (job.isSuperseded(shard)
+                || !shard.getTip().isAfter(shard.durable)
+                || !file.getMaxCheckpoint().isAfter(shard.durable)) {
             return false;
         }
         // If a restart precedes the flush, the shard copies the runs of these segments from a peer.
@@ -176,6 +209,39 @@ public final class LogTrimmer {
             deletedBytes += file.getWeightBytes();
             log.deleteOldestFile();
         }
+    }
+
+    /**
+     * Deletes each attempt from its end, so that what remains of it, also after a crash, is a prefix. At a gap, the
+     * replay would restart the history, and so forget the unpublished outboxes.
+     */
+    private void deleteAbortedFiles() {
+        List<LogFile> files = log.getFiles();
+        int minLaterAttempt = Integer.MAX_VALUE;
+        boolean hasLaterState = false;
+        for (int index = files.size() - 1; index >= 0; index--) {
+            LogFile file = files.get(index);
+            CheckpointId minCheckpoint = file.getMinCheckpoint();
+            if (hasLaterState && file.getMaxCheckpoint().attempt() < minLaterAttempt && isAborted(file)) {
+                job.discardAbortedSegments();
+                deletedBytes += file.getWeightBytes();
+                log.deleteFile(file);
+            } else if (file.hasUnreadableBytes()) {
+                return;
+            } else {
+                minLaterAttempt =
+                        Math.min(minLaterAttempt, minCheckpoint == null ? Integer.MAX_VALUE : minCheckpoint.attempt());
+                hasLaterState |= log.hasDurableRecord(file);
+            }
+        }
+    }
+
+    private boolean isAborted(LogFile file) {
+        CheckpointId first = file.getMinCheckpoint();
+        return first != null
+                && !file.hasCopiedOutboxes()
+                && !file.hasUnreadableBytes()
+                && job.getProgress().areAborted(first, file.getMaxCheckpoint());
     }
 
     /** Until then, records that a later start can read may be the only copy. */

@@ -48,16 +48,24 @@ public final class SegmentApplier {
     private final Consumer<ShardReplica> damageHandler;
     private final AtomicLong nodeMemoryBytes;
     private final PriorityQueue<QueuedSegment> queue = new PriorityQueue<>();
+    private final RecoveredSegments recoveredSegments;
     private long queuedBytes;
+    private boolean isStarted;
     private boolean isIdle;
     private long directiveEpoch = -1;
     private boolean isWaitingForDirective;
     private long directiveDeadlineNanos;
 
-    SegmentApplier(StorageContext context, SegmentLog log, PinnedSnapshots pins, Consumer<ShardReplica> damageHandler) {
+    SegmentApplier(
+            StorageContext context,
+            SegmentLog log,
+            PinnedSnapshots pins,
+            List<ShardReplica> shards,
+            Consumer<ShardReplica> damageHandler) {
         this.context = context;
         this.log = log;
         this.pins = pins;
+        this.recoveredSegments = new RecoveredSegments(shards);
         this.epochSnapshots = new EpochSnapshots(context);
         this.damageHandler = damageHandler;
         this.nodeMemoryBytes = context.getMetrics().stagedMemoryBytes;
@@ -68,6 +76,7 @@ public final class SegmentApplier {
     }
 
     public void start() {
+        isStarted = true;
         isIdle = true;
         applySegments();
     }
@@ -79,7 +88,7 @@ public final class SegmentApplier {
         }
         List<QueuedSegment> batch = new ArrayList<>();
         long batchBytes = 0;
-        while (batchBytes < MAX_BATCH_BYTES && !queue.isEmpty() && isReady(queue.element())) {
+        while (batchBytes < MAX_BATCH_BYTES && hasNextSegment() && isReady(queue.element())) {
             QueuedSegment queued = queue.remove();
             if (queued.isCurrent()) {
                 batch.add(queued);
@@ -105,9 +114,23 @@ public final class SegmentApplier {
     }
 
     void enqueueSegment(StagedSegment segment) {
-        queue.add(new QueuedSegment(
-                segment, segment.shard().generation, segment.logEntry().getSequenceNumber()));
+        if (isStarted) {
+            addToQueue(segment, segment.shard().generation);
+        } else {
+            recoveredSegments.addSegment(segment);
+        }
         queuedBytes += getWeightBytes(segment);
+    }
+
+    private void addToQueue(StagedSegment segment, long generation) {
+        queue.add(new QueuedSegment(segment, generation, segment.logEntry().getSequenceNumber()));
+    }
+
+    /** Makes the oldest segment the head of {@code queue}. All shards have generation 0 during the replay. */
+    private boolean hasNextSegment() {
+        recoveredSegments.removeOldestRecord(
+                queue.isEmpty() ? Long.MAX_VALUE : queue.element().sequenceNumber, segment -> addToQueue(segment, 0));
+        return !queue.isEmpty();
     }
 
     long getQueuedBytes() {
@@ -117,7 +140,7 @@ public final class SegmentApplier {
     /** Returns whether a log record through {@code sequenceNumber} waits for its fsync or for the next batch. */
     boolean hasBacklogThrough(long sequenceNumber) {
         return log.getDurableSequenceNumber() < sequenceNumber
-                || (!queue.isEmpty() && queue.element().sequenceNumber <= sequenceNumber);
+                || (hasNextSegment() && queue.element().sequenceNumber <= sequenceNumber);
     }
 
     boolean tryReserveMemory(int byteCount) {

@@ -53,6 +53,7 @@ public final class SegmentStager {
 
     private final StorageContext context;
     private final JobReplica job;
+    private final LogTrimmer trimmer;
     private final ResponseScheduler scheduler;
     private final NavigableMap<CheckpointId, List<PendingRequest>> orphansByParent = new TreeMap<>();
     private final BitSet evictedShards = new BitSet();
@@ -60,9 +61,10 @@ public final class SegmentStager {
     private int orphanSegmentCount;
     private boolean isRetryScheduled;
 
-    public SegmentStager(StorageContext context, JobReplica job, ResponseScheduler scheduler) {
+    public SegmentStager(StorageContext context, JobReplica job, LogTrimmer trimmer, ResponseScheduler scheduler) {
         this.context = context;
         this.job = job;
+        this.trimmer = trimmer;
         this.scheduler = scheduler;
     }
 
@@ -164,7 +166,8 @@ public final class SegmentStager {
             sendResponse(request, Status.UNAVAILABLE, new int[0]);
             return false;
         }
-        if (isOverloaded) {
+        // A committed segment is part of a catch-up, and no checkpoint waits for it.
+        if (isOverloaded || (job.getProgress().isCommitted(batch.checkpoint()) && !trimmer.hasSpaceForRepair())) {
             // A refusal would open a gap, whose repair would fill the backlog again.
             holdOrphan(request);
             scheduleRetry();

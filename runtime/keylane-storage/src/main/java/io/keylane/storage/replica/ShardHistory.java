@@ -47,16 +47,22 @@ public final class ShardHistory {
     }
 
     void addSegment(CheckpointId checkpoint, CheckpointId parent, LogEntry entry, boolean hasOutbox) {
-        resetUnlessContained(parent);
+        rewindTo(parent);
         firstSequenceNumber = Math.min(firstSequenceNumber, entry.getSequenceNumber());
         if (parent.attempt() != checkpoint.attempt()) {
             attemptParent = parent;
         }
-        while (!outboxes.isEmpty() && outboxes.getLast().epoch > parent.epoch()) {
-            outboxes.removeLast();
-        }
         if (hasOutbox) {
             outboxes.addLast(new OutboxLocation(checkpoint.epoch(), entry));
+        }
+        tip = checkpoint;
+    }
+
+    /** Forgets the segments after {@code checkpoint}. */
+    void rewindTo(CheckpointId checkpoint) {
+        resetUnlessContained(checkpoint);
+        while (!outboxes.isEmpty() && outboxes.getLast().epoch > checkpoint.epoch()) {
+            outboxes.removeLast();
         }
         tip = checkpoint;
     }

@@ -58,7 +58,7 @@ public record StorageSettings(
      * @param lagNanos how long a shard may lack a committed segment before it is reported as lagging; also the time
      *     without a commit after which the job counts as stalled
      * @param timeoutNanos for a peer's response; it doubles with each consecutive timeout
-     * @param bytesPerSecond the rate of snapshot copies to this node, and of those from it
+     * @param bytesPerSecond the rate of repairs to this node, and of those from it
      */
     public record Repair(long delayNanos, long lagNanos, long timeoutNanos, int pageBytes, long bytesPerSecond) {}
 

@@ -55,6 +55,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     private SyncMode syncMode = SyncMode.WORKING;
     private int syncCount;
     private boolean isFull;
+    private long capacityBytes = Long.MAX_VALUE;
     private boolean isStoreUnreadable;
     private int quarantineCount;
 
@@ -109,6 +110,19 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     /** While {@code isFull}, an append to a log writes half of its bytes and fails. */
     public void setFull(boolean isFull) {
         this.isFull = isFull;
+    }
+
+    /** Limits the total size of the log files. An append beyond it fails. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return capacityBytes
+                - files.values().stream()
+                        .mapToLong(file -> file.bytes.getSize())
+                        .sum();
     }
 
     public int getSyncCount() {
@@ -202,8 +216,9 @@ public final class SimulatedDisk implements Disk, StoreProvider {
 
     @Override
     public void appendBytes(String name, byte[] bytes, int length) throws IOException {
-        files.computeIfAbsent(name, key -> new File()).bytes.writeBytes(bytes, 0, isFull ? length / 2 : length);
-        if (isFull) {
+        int writtenBytes = (int) Math.max(0, Math.min(isFull ? length / 2 : length, getFreeBytes()));
+        files.computeIfAbsent(name, key -> new File()).bytes.writeBytes(bytes, 0, writtenBytes);
+        if (isFull || writtenBytes < length) {
             throw new IOException("No space left on device");
         }
     }
