@@ -1,12 +1,14 @@
 package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A fault of any length must take bounded disk space and memory. */
@@ -112,6 +114,26 @@ final class LogSpaceTest {
         job.verifyNode("a");
     }
 
+    /** Expected to fail: a flush needs space, and a replica gives up unflushed segments only if both peers have flushed them. */
+    @Test
+    void failsToTrimUnflushedLogsOfTwoFullDisks() {
+        startJob(StorageSettings.DEFAULT.withLog(new StorageSettings.Log(8 << 10, 1 << 30, 0)), 4);
+        List<SimulatedDisk> fullDisks = List.of(disk, cluster.disks.get("b"));
+        fullDisks.forEach(fullDisk -> fullDisk.getStore().setFlushSuspended(true));
+        job.runEpochs(100);
+        fullDisks.forEach(fullDisk -> fullDisk.setCapacityBytes(Long.MAX_VALUE - fullDisk.getFreeBytes()));
+
+        job.stageEpoch();
+        for (int second = 0; second < 10; second++) {
+            fullDisks.forEach(fullDisk -> fullDisk.getStore().setFlushSuspended(fullDisk.getFreeBytes() < 4096));
+            cluster.runFor(1000);
+        }
+        boolean hasCommitted = job.tryCommit(Duration.ofSeconds(10));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(hasCommitted).isTrue());
+    }
+
     private void startJob(StorageSettings settings, int shardCount) {
         cluster = new StorageCluster(4, settings);
         job = new ModelJob(cluster, 1, shardCount);
@@ -119,8 +141,8 @@ final class LogSpaceTest {
     }
 
     private List<Long> listStoreShards() {
-        return List.of(0, 1, 2, 3).stream()
-                .map(index -> ShardReplica.toStoreShard(1, index))
+        return IntStream.range(0, job.shardCount)
+                .mapToObj(index -> ShardReplica.toStoreShard(1, index))
                 .toList();
     }
 
