@@ -251,6 +251,32 @@ class NodeProcessTest {
     }
 
     @Test
+    void observesNodeByAddressOnlyIfItProvesItsRole() throws IOException {
+        Path memberDirectory = directory.resolve("member");
+        ClusterAuthority.issueCredentials(
+                securityDirectory,
+                memberDirectory,
+                "member",
+                List.of(),
+                new CertificateScope(Set.of(Role.STORAGE), List.of()));
+        ClusterCredentials member = ClusterCredentials.load(memberDirectory);
+        AdminClient client = AdminClient.create(securityDirectory, false);
+        InetSocketAddress anyPort = getTarget(0).address();
+        try (var storage = new AdminServer(new AdminTarget("storage", "a", anyPort), member, null, failures::add);
+                var claimant =
+                        new AdminServer(new AdminTarget("coordinator", "b", anyPort), member, null, failures::add)) {
+            storage.markStarted();
+            claimant.markStarted();
+
+            assertThat(client.sendRequest("GET", getTarget(storage.getPort()).address(), "/health", Map.of()))
+                    .contains("OK");
+            assertThatThrownBy(() -> client.sendRequest(
+                            "GET", getTarget(claimant.getPort()).address(), "/health", Map.of()))
+                    .hasMessageContaining("did not prove");
+        }
+    }
+
+    @Test
     void refusesReadableKeyWithoutTls() throws IOException {
         Files.setPosixFilePermissions(
                 securityDirectory.resolve("node.key"), PosixFilePermissions.fromString("rw-r--r--"));

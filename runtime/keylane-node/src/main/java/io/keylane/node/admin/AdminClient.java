@@ -78,6 +78,26 @@ public final class AdminClient {
         }
     }
 
+    /**
+     * Sends a request to whichever node of the cluster listens at {@code address}, for a client that only observes and does not know
+     * the nodes' names. A command that acts on the answer must name its target.
+     */
+    public String sendRequest(String method, InetSocketAddress address, String path, Map<String, String> parameters)
+            throws IOException {
+        HttpURLConnection connection = openConnection(address, AdminSigner.CHALLENGE_PATH);
+        String[] identity;
+        try {
+            connection.getResponseCode();
+            identity = String.valueOf(connection.getHeaderField(AdminSigner.IDENTITY_HEADER))
+                    .split("/", 2);
+        } finally {
+            connection.disconnect();
+        }
+        // The server must still prove the identity that it has claimed.
+        return sendRequest(
+                method, new AdminTarget(identity[0], identity[identity.length - 1], address), path, parameters);
+    }
+
     /** Sends a request and returns the body of the response. */
     public String sendRequest(String method, AdminTarget target, String path, Map<String, String> parameters)
             throws IOException {
