@@ -16,6 +16,7 @@ A clearing skipped expired elements, which a lowering would now always restore. 
 The first version asked for 16 epochs after every step, which failed `keepsStoreAndLogSizesLevelWhenKeysWithShortTtlChurn`.
 
 **Remains.** The job still runs on the wrong watermark: its timers fire, and its writes replace expired entries. Enough early records confirm the jump.
+[replicas-1](bug-replicas-1-first-step-is-no-jump.md) and [replicas-2](bug-replicas-2-cleared-elements-return.md) correct two gaps of this fix.
 
 **Tests.** `ReclaimProgressTest`, and three cases in `WatermarkScenarioTest`. The task tests read the storage watermark in place of the checkpoint's, and now read the latter.
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expiryLimit the highest watermark that any source partition has had before its end. No entry expires beyond it,
  *     so the end of bounded input deletes no state
- * @param reclaimProgress null if the current watermarks have confirmed nothing
+ * @param reclaimProgress null if no checkpoint of this job has stored one
  */
 public record EventTimeState(
         List<OperatorEntry> operators,
@@ -101,11 +101,27 @@ public record EventTimeState(
 
     /** Returns a state in which {@code operatorNames} keep {@code keyGroupWatermarks} after the checkpoint's are reset. */
     public EventTimeState keepWatermarks(List<String> operatorNames, long[] keyGroupWatermarks) {
-        EventTimeState state = new EventTimeState(operators, expiryLimit);
+        long watermark =
+                Math.min(expiryLimit, Arrays.stream(keyGroupWatermarks).min().orElseThrow());
+        EventTimeState state = reclaimProgress == null && watermark != Long.MIN_VALUE
+                ? new EventTimeState(operators, expiryLimit, ReclaimProgress.startAt(watermark))
+                : this;
         for (String operator : operatorNames) {
             state = state.raiseWatermarks(new OperatorEntry(operator, Kind.EFFECTIVE, keyGroupWatermarks));
         }
         return state;
+    }
+
+    /** Returns the state after an import. If it has no watermark, the first one may expire all imported entries. */
+    public static @Nullable EventTimeState resolveImportedState(
+            @Nullable EventTimeState imported, long[] keyGroupWatermarks) {
+        EventTimeState state = resolveState(imported, keyGroupWatermarks);
+        long watermark = state.reclaimProgress == null
+                ? Arrays.stream(keyGroupWatermarks).min().orElseThrow()
+                : state.reclaimProgress.watermark();
+        return watermark == Long.MIN_VALUE
+                ? new EventTimeState(state.operators, state.expiryLimit, ReclaimProgress.UNCONFIRMED)
+                : imported;
     }
 
     /** Returns this state without a watermark above {@code maxWatermark}. Later windows are open again. */
@@ -147,7 +163,7 @@ public record EventTimeState(
                         .filter(entry -> entry.kind != Kind.EFFECTIVE || isAhead(entry, keyGroupWatermarks))
                         .toList(),
                 Math.max(expiryLimit, summary.highestSourceWatermark()),
-                ReclaimProgress.selectLater(reclaimProgress, summary.reclaimProgress()));
+                summary.reclaimProgress() == null ? reclaimProgress : summary.reclaimProgress());
     }
 
     private static boolean isAhead(OperatorEntry entry, long[] keyGroupWatermarks) {

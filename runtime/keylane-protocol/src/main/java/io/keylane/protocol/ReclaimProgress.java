@@ -23,13 +23,18 @@ public record ReclaimProgress(
         int remainingAdvanceCount,
         long maxStepMillis) {
     public static final ReclaimProgress INITIAL = startAt(Long.MIN_VALUE);
+
+    /** For existing state without a valid watermark. The first step from it is a jump of {@link #MAX_DELAY}. */
+    public static final ReclaimProgress UNCONFIRMED =
+            new ReclaimProgress(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE + 1, 0, 0);
+
     private static final int ADVANCE_COUNT_AFTER_JUMP = 16;
     private static final long MIN_JUMP_MILLIS = Duration.ofMinutes(1).toMillis();
 
     /** The longest wait for a confirmation, in event time and in processing time. */
     public static final Duration MAX_DELAY = Duration.ofDays(1);
 
-    private static ReclaimProgress startAt(long limit) {
+    static ReclaimProgress startAt(long limit) {
         return new ReclaimProgress(limit, limit, limit, limit, 0, 0);
     }
 
@@ -67,7 +72,7 @@ public record ReclaimProgress(
 
     /** Returns the progress after all watermarks were lowered to {@code maxWatermark}. */
     public ReclaimProgress lowerTo(long maxWatermark) {
-        return startAt(Math.min(limit, maxWatermark));
+        return limit == Long.MIN_VALUE ? UNCONFIRMED : startAt(Math.min(limit, maxWatermark));
     }
 
     /** Returns the further of two tasks' progress. Both follow the same watermark, so either is valid for the job. */

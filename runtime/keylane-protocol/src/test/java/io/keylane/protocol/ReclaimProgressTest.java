@@ -47,6 +47,15 @@ class ReclaimProgressTest {
     }
 
     @Test
+    void treatsFirstStepAsJumpAfterLoweringWithoutConfirmedWatermark() {
+        ReclaimProgress lowered =
+                ReclaimProgress.INITIAL.advanceTo(START_MILLIS).lowerTo(START_MILLIS);
+
+        assertThat(advanceInSteps(lowered.advanceTo(2 * START_MILLIS), 100, 1).limit())
+                .isLessThan(START_MILLIS);
+    }
+
+    @Test
     void forgetsWrongCandidateWhenLowered() {
         ReclaimProgress wrong = ReclaimProgress.INITIAL.advanceTo(START_MILLIS).advanceTo(2 * START_MILLIS);
 

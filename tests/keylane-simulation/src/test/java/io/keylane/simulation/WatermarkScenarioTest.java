@@ -52,7 +52,7 @@ class WatermarkScenarioTest {
         }
     }
 
-    private static final class ClearedTimes implements KeyedFunction<String, Event, String> {
+    private static class ClearedTimes implements KeyedFunction<String, Event, String> {
         private static final ListState<Long> TIMES =
                 ListState.declare("times", Serializers.LONG).withTtl(Duration.ofSeconds(1), time -> time);
 
@@ -107,6 +107,18 @@ class WatermarkScenarioTest {
     }
 
     @Test
+    void restoresAllStateAfterEarlyRecordAndAddedOperator() {
+        startWorker();
+        sendEvent(new Event("key", 100, ""));
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+        cluster.chainedFunction = new ClearedTimes();
+        startWorker();
+        IntStream.range(0, 3).forEach(index -> sendEvent(new Event("other", WRONG_TIME_MILLIS + index, "")));
+
+        assertThat(lowerWatermark(50).restoredEntryCount()).isEqualTo(1);
+    }
+
+    @Test
     void reclaimsStateWhileWatermarkAdvancesAcrossWorkerRestarts() {
         for (int index = 0; index < 60; index++) {
             if (index % 10 == 0) {
@@ -131,6 +143,26 @@ class WatermarkScenarioTest {
 
         sendEvent(new Event("key", 103, "after"));
         assertThat(cluster.getOutputs()).contains("read []", "after []");
+    }
+
+    @Test
+    void keepsElementsDeletedThatWereClearedWhileChainedOperatorLags() {
+        cluster.function = new ClearedTimes() {
+            @Override
+            public long getOutputDelayMillis() {
+                return WRONG_TIME_MILLIS;
+            }
+        };
+        cluster.chainedFunction = new LastTime();
+        startWorker();
+        sendEvent(new Event("key", 100, "append"));
+        IntStream.range(1, 10).forEach(index -> sendEvent(new Event("other", 1000L * index, "")));
+        sendEvent(new Event("key", 10_000, "clear"));
+
+        lowerWatermark(50);
+
+        sendEvent(new Event("key", 103, "after"));
+        assertThat(cluster.getOutputs()).last().asString().startsWith("after [] read ");
     }
 
     /** An earlier release may have reclaimed an entry on only some replicas. */

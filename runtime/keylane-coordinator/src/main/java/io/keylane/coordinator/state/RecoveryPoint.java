@@ -148,7 +148,7 @@ public record RecoveryPoint(
                 List.of(),
                 checkpoint.epoch(),
                 0,
-                finish.eventTime(),
+                EventTimeState.resolveImportedState(finish.eventTime(), finish.keyGroupWatermarks()),
                 List.of(),
                 List.of(),
                 List.of(),

@@ -156,11 +156,8 @@ final class DeferredWork implements Callback<Object> {
 
     private boolean completeClears(WriteSet writeSet) {
         while (!clears.isEmpty()) {
-            // An element that has expired, but is not reclaimed, would return if the watermark is lowered.
-            long watermark = Math.min(
-                    invocation.expiryWatermark,
-                    services.watermarks.getReclaimProgress().limit());
-            if (!clears.get(clears.size() - 1).writeDeletes(writeSet, watermark, this::finishWait)) {
+            // It deletes expired elements too. Those that storage still has would return if the watermark is lowered.
+            if (!clears.get(clears.size() - 1).writeDeletes(writeSet, Long.MIN_VALUE, this::finishWait)) {
                 invocation.outstandingReadCount++;
                 return false;
             }

@@ -62,8 +62,22 @@ public final class OperatorWatermarks {
     }
 
     public void raiseExpiryLimit(long watermark) {
+        if (inputWatermark == Long.MIN_VALUE && isReclaimOrigin(watermark)) {
+            reclaimProgress = ReclaimProgress.INITIAL.advanceTo(watermark);
+        }
         expiryLimit = Math.max(expiryLimit, watermark);
         inputWatermark = Math.max(inputWatermark, watermark);
+    }
+
+    /**
+     * Returns whether steps are measured from {@code firstWatermark}: in a new job, and if an added operator starts behind
+     * the confirmed watermark. An unconfirmed jump of the other operators then occurs again as a step.
+     */
+    private boolean isReclaimOrigin(long firstWatermark) {
+        return firstWatermark != Long.MIN_VALUE
+                && (reclaimProgress.watermark() == Long.MIN_VALUE
+                        || (firstWatermark < reclaimProgress.limit()
+                                && Arrays.stream(keyGroupWatermarks).min().orElseThrow() == Long.MIN_VALUE));
     }
 
     public ReclaimProgress getReclaimProgress() {
