@@ -94,7 +94,8 @@ final class JsonErrors {
                                             refusal.getCause(),
                                             refusal.getType().getRawClass()));
         } else if (exception instanceof InvalidDefinitionException definition) {
-            return definition.getOriginalMessage();
+            // Jackson ends the message about a missing creator with the value.
+            return definition.getOriginalMessage().replaceFirst("(?s)( value) \\(.*", "$1");
         } else if (exception instanceof StreamConstraintsException limit) {
             return "invalid JSON: " + limit.getOriginalMessage();
         } else if (exception.getCause() instanceof IOException cause) {
@@ -129,7 +130,7 @@ final class JsonErrors {
     /** The keys of a map, and the names that a {@link JsonAnySetter} receives, are data. */
     private static boolean isDataName(JsonMappingException.Reference step) {
         Object owner = step.getFrom();
-        if (owner == null || owner instanceof Map) {
+        if (owner == null || owner instanceof Map || owner instanceof Map.Entry || Map.Entry.class.equals(owner)) {
             return owner != null;
         }
         List<Class<?>> classes = Stream.<Class<?>>iterate(

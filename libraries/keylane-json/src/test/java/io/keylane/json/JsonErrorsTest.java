@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.ConnectException;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,11 +40,22 @@ class JsonErrorsTest {
         }
     }
 
+    /** Has no creator that Jackson can use. */
+    public static final class CardNumber {
+        final String digits;
+
+        CardNumber(String prefix, String suffix) {
+            digits = prefix + suffix;
+        }
+    }
+
     @SuppressWarnings("NullAway.Init") // Jackson sets the fields.
     public static final class Payment {
         public long card;
         public Account account;
         public BigDecimal amount;
+        public CardNumber number;
+        public Map.Entry<String, Long> entry;
 
         public void setCard(String card) {
             this.card = Long.parseLong(card);
@@ -63,6 +75,10 @@ class JsonErrorsTest {
                 "{\"account\":\"m4111\"}",
                 "{\"amount\":4111e99999999999}",
                 "{\"amount\":x4111}",
+                "{\"number\":\"4111\"}",
+                "{\"number\":4111}",
+                "{\"number\":4111.5}",
+                "{\"entry\":{\"4111\":\"high\"}}",
                 "{\"4111\":\"high\"}"
             })
     void omitsValueFromError(String json) {

@@ -68,6 +68,17 @@ class RedactedExceptionTest {
     }
 
     @Test
+    void hidesMessageThatJvmCopiesFromFailedStaticInitializer() {
+        var failure = new NoClassDefFoundError("Could not initialize class Holder");
+        failure.initCause(new ExceptionInInitializerError("Exception java.sql.SQLException: password=4111"));
+        StringWriter log = new StringWriter();
+
+        RedactedException.redactException(failure).printStackTrace(new PrintWriter(log));
+
+        assertThat(log.toString()).doesNotContain("4111").contains("Could not initialize class Holder");
+    }
+
+    @Test
     void keepsMessagesOfKeylane() {
         assertThat(RedactedException.describeException(
                         Assertions.catchThrowable(() -> Serializers.STRING.fromBytes(new byte[] {-1}))))

@@ -118,7 +118,8 @@ public final class RedactedException extends RuntimeException {
         boolean isClientError =
                 CLIENT_CLASS.matcher(exception.getClass().getName()).matches();
         return exception instanceof ConnectorException
-                || exception instanceof LinkageError
+                // The JVM copies the message of what a static initializer threw into this error.
+                || (exception instanceof LinkageError && !(exception instanceof ExceptionInInitializerError))
                 || exception instanceof VirtualMachineError
                 || (exception instanceof NullPointerException
                         && message.startsWith("Cannot ")

@@ -60,8 +60,8 @@ public final class StateEraser {
         List<byte[]> keys = serializeKeys(arguments, keyFormat);
         Set<Path> namedSavepoints = new LinkedHashSet<>();
         for (Path savepoint : savepoints) {
-            StateFormat.listFormats(
-                    graph, SavepointManifest.readManifest(savepoint).catalog());
+            StateFormat.findKeyFormat(
+                    graph, SavepointManifest.readManifest(savepoint).catalog(), operator);
             namedSavepoints.add(savepoint.toRealPath());
         }
         if (hasUnfinishedImport()) {

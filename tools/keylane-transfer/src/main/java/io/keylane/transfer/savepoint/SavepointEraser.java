@@ -58,10 +58,11 @@ public final class SavepointEraser {
         try (var unused = SavepointLock.lockForWriting(directory, lockTimeout)) {
             movePendingFiles(directory);
             SavepointEraser eraser = new SavepointEraser(directory);
-            List<byte[]> keys = keySerializer.apply(
-                    StateFormat.selectOperator(StateFormat.listFormats(graph, eraser.manifest.catalog()), operator)
-                            .get(0)
-                            .key());
+            ValueJson<?> keyFormat = StateFormat.findKeyFormat(graph, eraser.manifest.catalog(), operator);
+            if (keyFormat == null) {
+                return Set.of();
+            }
+            List<byte[]> keys = keySerializer.apply(keyFormat);
             Set<ByteBuffer> matchedKeys = eraser.rewriteShards(operator, keys);
             return IntStream.range(0, keys.size())
                     .filter(index -> matchedKeys.contains(ByteBuffer.wrap(keys.get(index))))

@@ -42,6 +42,29 @@ public record StateFormat(
                 .toList();
     }
 
+    /**
+     * Returns the format of the keys of {@code operator} in {@code stored}, or null if that has no such operator. The job
+     * need not be able to read the values.
+     */
+    public static @Nullable ValueJson<?> findKeyFormat(JobGraph graph, StateCatalog stored, String operator) {
+        if (stored.schemas().stream().noneMatch(schema -> schema.operator().equals(operator))) {
+            return null;
+        }
+        List<StateSchema> timers = StateSchema.describeGraph(graph).stream()
+                .filter(schema -> schema.operator().equals(operator) && schema.kind() == StateSchema.Kind.TIMERS)
+                .toList();
+        String conflict = stored.findConflict(timers);
+        if (conflict != null) {
+            throw new StartupException("The job cannot read the stored keys: " + conflict);
+        }
+        StateCatalog catalog = stored.withSchemas(timers);
+        return IntStream.range(0, catalog.schemas().size())
+                .filter(stateId -> catalog.schemas().get(stateId).operator().equals(operator))
+                .mapToObj(stateId -> createFormat(graph, catalog, stateId).key())
+                .findFirst()
+                .orElseThrow();
+    }
+
     String getName() {
         return schema.operator() + "/" + schema.state();
     }

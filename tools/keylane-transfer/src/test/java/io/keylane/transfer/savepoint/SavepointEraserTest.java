@@ -69,6 +69,8 @@ class SavepointEraserTest {
 
     private final JobGraph graph = JobGraph.buildGraph(new CountJob(), List.of());
 
+    private List<StateSchema> schemas = StateSchema.describeGraph(graph);
+
     @TempDir
     Path directory;
 
@@ -101,7 +103,7 @@ class SavepointEraserTest {
     }
 
     private void writeManifest(SavepointRuns runs) throws IOException {
-        var catalog = new StateCatalog(StateSchema.describeGraph(graph));
+        var catalog = new StateCatalog(schemas);
         new SavepointManifest(
                         "job",
                         "instance",
@@ -148,6 +150,33 @@ class SavepointEraserTest {
                 "counts",
                 format -> keys.stream().map(format::serializeArgument).toList(),
                 lockTimeout);
+    }
+
+    @Test
+    void erasesFromSavepointWhoseValuesJobCannotRead() throws IOException {
+        schemas = schemas.stream()
+                .map(schema -> schema.kind() == StateSchema.Kind.TIMERS
+                        ? schema
+                        : new StateSchema(
+                                schema.operator(),
+                                schema.state(),
+                                schema.kind(),
+                                schema.keyFormat(),
+                                schema.mapKeyFormat(),
+                                "other"))
+                .toList();
+        writeManifest(SavepointManifest.readManifest(directory).runs());
+        assertThat(new StateCatalog(schemas).findConflict(StateSchema.describeGraph(graph)))
+                .isNotNull();
+
+        assertThat(eraseKeys(List.of("a"), LOCK_TIMEOUT)).containsExactly(0);
+    }
+
+    @Test
+    void matchesNothingInSavepointThatPrecedesOperator() throws IOException {
+        assertThat(SavepointEraser.eraseKeys(
+                        directory, graph, "later", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
+                .isEmpty();
     }
 
     @Test
