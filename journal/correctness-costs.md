@@ -1,0 +1,19 @@
+# What the fixes of 0.3.0 cost together
+
+`fe25251d` and `e5cea0c8` ran alternately, three times each, on an otherwise idle machine with 32 virtual AMD EPYC cores:
+
+```sh
+benchmarks/run headline --sampled --seconds 40 --workload-set cards=2000000
+```
+
+That is a fifth of the headline's cards and 40 s instead of 67 s, with a fresh seed per run and no warm-up. All six runs passed verification.
+
+| Events per CPU-second | `fe25251d` | `e5cea0c8` | Medians |
+|---|---|---|---|
+| All nodes | 34,503 / 39,216 / 36,320 | 35,771 / 32,227 / 34,371 | -5% |
+| Workers | 63,435 / 69,288 / 64,403 | 66,448 / 60,235 / 63,924 | -1% |
+| Storage nodes | 84,844 / 101,771 / 94,182 | 85,988 / 76,992 / 82,611 | -12% |
+
+The p99 was 198, 174 and 188 ms, against 185, 190 and 191 ms. The ranges overlap in each row. The storage nodes' loss fits the
+[comparison of copied runs](bug-known-1-wrong-run-reaches-all-replicas.md), but no fix was measured alone. The run has no fault, no added partition and no chained operator,
+so it does not show the costs of the merge or of flow control.
