@@ -10,7 +10,7 @@
   An entry that the record overwrites counts once, as in the segment: `EntryDeduplicator` runs before a refusal.
 - If several records of one epoch exceed the limit together, the attempt fails with the offset of the last. Each is valid, so there is no dead letter. A replay mark makes the next attempt approach it one record at a time.
 
-**What remains.** The first records of an attempt are admitted together despite a mark. If up to 8 of them exceed the limit, the failure repeats until `skip` passes one.
+**What remains.** Only the worker that failed knows the mark. Each other worker starts an attempt by sending 2 to 4 records; if those exceed the limit together, the failure repeats until `skip` passes one.
 
 **Test.** `TaskMemoryTest.deadLettersRecordAboveWriteLimit`, `namesRecordThatExceedsWriteLimitTogetherWithEarlierOnes` and `countsOverwrittenEntryOnceInWriteLimit`.
 

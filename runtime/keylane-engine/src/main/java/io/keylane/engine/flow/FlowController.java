@@ -78,10 +78,10 @@ public final class FlowController {
         lastRoundNanos = nowNanos;
     }
 
-    /** Returns the limit before any record is measured. {@code maxRecordCount} lowers it on a small heap. */
+    /** Returns the limit before any record is measured. {@code maxRecordCount} lowers it on a small heap, and after a rollback. */
     public static long computeInitialBytes(int workerCount, long maxRecordCount) {
         if (maxRecordCount < MIN_QUEUE_BYTES / PendingBytes.TYPICAL_RECORD_BYTES) {
-            return Math.max(workerCount, maxRecordCount) * PendingBytes.TYPICAL_RECORD_BYTES;
+            return Math.max(workerCount, maxRecordCount) * PendingBytes.RECORD_OVERHEAD_BYTES;
         }
         return Math.max(MIN_QUEUE_BYTES, workerCount * MIN_WINDOW_BYTES);
     }

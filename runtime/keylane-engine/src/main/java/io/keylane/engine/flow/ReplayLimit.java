@@ -60,6 +60,10 @@ final class ReplayLimit {
         return remainingReplayCount > 0;
     }
 
+    long getMinRecordLimit() {
+        return minRecordLimit;
+    }
+
     long getRecordLimit() {
         return minRecordLimit + countIncrements();
     }

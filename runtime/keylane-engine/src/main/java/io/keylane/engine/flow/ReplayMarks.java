@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The positions of the expensive records that a worker has seen and no checkpoint covers, across attempts.
@@ -108,6 +109,13 @@ public final class ReplayMarks {
         if (replayCount > 0 || !newLimits.containsKey(flow)) {
             newLimits.put(flow, new ReplayLimit(recordLimit, taskIndex, replayCount));
         }
+    }
+
+    /** Returns how many records a task may admit at the start of an attempt, before any limit can be updated. */
+    public synchronized long computeInitialRecordCount(EffectBudget budget) {
+        return Stream.concat(newLimits.values().stream(), limits.values().stream())
+                .mapToLong(ReplayLimit::getMinRecordLimit)
+                .reduce(budget.getMaxInitialRecordCount(), Math::min);
     }
 
     /** Returns whether {@code flow} is within a burst that has caused a rollback. */

@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.api.Limits;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.InputFlows;
@@ -31,6 +32,9 @@ final class OverloadDetector {
 
     /** Bounds the time for which a flow is replayed at its lowest limit. */
     private static final int MAX_REPLAY_COUNT = 8192;
+
+    /** The records that a new attempt admits fit the heap up to this size each. A few larger ones are already a burst. */
+    private static final long MAX_ASSUMED_RECORD_BYTES = 2L * Limits.MAX_VALUE_BYTES;
 
     private final EffectBudget budget;
     private final ReplayMarks marks;
@@ -94,10 +98,15 @@ final class OverloadDetector {
         long workerBytes = setChargedBytes(uncommittedBytes + readBytes);
         long recordLimit = Math.max(1, 2 * budget.getTaskBytes() / valueBytes);
         marks.observeExpensiveRecord(getFlowId(invocation), recordLimit / 2);
+        boolean exceedsInitialLimit = valueBytes > MAX_ASSUMED_RECORD_BYTES
+                && flow.getUnfinishedCount() > 1
+                && !marks.hasLimit(getFlowId(invocation));
         if (workerBytes > budget.getMaxBytes() / MARKING_DIVISOR
-                && flow.getUnfinishedCount() > Math.max(2, recordLimit)) {
+                && (exceedsInitialLimit || flow.getUnfinishedCount() > Math.max(2, recordLimit))) {
             addMark(invocation, recordLimit);
-            if (workerBytes > budget.getMaxBytes() && flow.hasBurst() && !isReplayed(invocation)) {
+            if (workerBytes > budget.getMaxBytes()
+                    && (exceedsInitialLimit || flow.hasBurst())
+                    && !isReplayed(invocation)) {
                 addLimit(invocation, recordLimit);
                 throw new OverloadException(
                         "A burst of records that read or write %d bytes each exceeds the worker's %d bytes for incomplete checkpoints"

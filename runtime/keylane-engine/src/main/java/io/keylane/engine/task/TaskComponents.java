@@ -165,7 +165,8 @@ final class TaskComponents {
                         limits.pendingRecordBytes(),
                         Math.min(limits.epochBytes(), effectBudget.getTaskBytes()),
                         drainBudget,
-                        FlowController.computeInitialBytes(workerCount, effectBudget.getMaxInitialRecordCount()),
+                        FlowController.computeInitialBytes(
+                                workerCount, environment.replayMarks().computeInitialRecordCount(effectBudget)),
                         loop.getNanos()));
 
         chainedOutput = isChained && !isSourceFragment && !isLastFragment

@@ -87,7 +87,7 @@ final class AttemptComponents {
                     settings.exchange(),
                     InputFlows.countSourceFlows(context.job().graphs().get(0)),
                     outputCreditBytes,
-                    context.effectBudget().getMaxInitialRecordCount()));
+                    context.replayMarks().computeInitialRecordCount(context.effectBudget())));
         }
         var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), MAIN_LOOP_CLIENT_INDEX);
         var clientContext =

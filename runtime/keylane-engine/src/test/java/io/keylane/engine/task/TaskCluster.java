@@ -6,6 +6,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Failure;
@@ -46,6 +47,9 @@ final class TaskCluster {
 
     /** Applies from the next attempt on. */
     EffectBudget effectBudget = new EffectBudget(Long.MAX_VALUE, 1);
+
+    /** By default, each task of each attempt stands for a new process. */
+    Supplier<ReplayMarks> replayMarks = ReplayMarks::new;
 
     private final Supplier<JobGraph> graphs;
     private final RandomGenerator random;

@@ -6,7 +6,6 @@ import io.keylane.api.JobGraph;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
-import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -50,7 +49,7 @@ final class TaskHost {
                 () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000,
                 false,
                 cluster.effectBudget,
-                new ReplayMarks(),
+                cluster.replayMarks.get(),
                 new RetainedCaches(),
                 new CallSlots());
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)

@@ -11,6 +11,7 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.MapState;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import io.keylane.protocol.Failure;
@@ -83,12 +84,7 @@ class TaskMemoryTest {
     void admitsFewRecordsOfUnknownCostOnSmallHeap() {
         long budgetBytes = 64 * MEBIBYTE;
         TaskScenario scenario = startScenario(new EffectBudget(budgetBytes, 2, 6 * budgetBytes));
-        Gauge cacheBytes = scenario.cluster
-                .getHosts()
-                .get(0)
-                .registry
-                .get("keylane.task.cache.bytes")
-                .gauge();
+        Gauge cacheBytes = getCacheGauge(scenario);
 
         IntStream.range(0, 8).forEach(key -> scenario.sendEvent("key " + key, 0, "put 10 " + MEBIBYTE));
 
@@ -118,6 +114,35 @@ class TaskMemoryTest {
 
         assertThat(failure.offset()).isEqualTo(5);
         assertThat(failure.message()).contains("above the limit of 268435456");
+
+        scenario.cluster.startAttempt(1);
+        scenario.commitInput();
+        assertThat(scenario.outputs).isEmpty();
+        assertThat(scenario.cluster.getPositions().get(0).offset()).isEqualTo(6);
+    }
+
+    @Test
+    void rollsBackOnceIfFirstRecordsEachWriteSeveralLargeValues() {
+        long budgetBytes = 128 * MEBIBYTE;
+        TaskScenario scenario = startScenario(new EffectBudget(budgetBytes, 1, LARGE_HEAP_BYTES));
+        IntStream.range(0, 6).forEach(key -> scenario.sendEvent("key " + key, 0, "put 3 16000000"));
+
+        Failure failure = scenario.runUntilFailure();
+        assertThat(failure.message()).contains("OverloadException");
+
+        scenario.cluster.startAttempt(1);
+        scenario.runUntil(() -> !scenario.cluster
+                .getHosts()
+                .get(0)
+                .registry
+                .find("keylane.task.cache.bytes")
+                .gauges()
+                .isEmpty());
+        Gauge cacheBytes = getCacheGauge(scenario);
+        scenario.runUntil(() -> {
+            assertThat(cacheBytes.value()).isLessThan((double) budgetBytes);
+            return scenario.cluster.getPositions().get(0).offset() == 6;
+        });
     }
 
     @Test
@@ -146,12 +171,23 @@ class TaskMemoryTest {
                         "sum " + IntStream.range(1900, 2000).sum());
     }
 
+    private static Gauge getCacheGauge(TaskScenario scenario) {
+        return scenario.cluster
+                .getHosts()
+                .get(0)
+                .registry
+                .get("keylane.task.cache.bytes")
+                .gauge();
+    }
+
     private TaskScenario startScenario(EffectBudget budget) {
         return startScenario(TaskScenario.DEFAULT_LIMITS, TaskTiming.DEFAULT, budget);
     }
 
     private TaskScenario startScenario(TaskLimits limits, TaskTiming timing, EffectBudget budget) {
         TaskScenario scenario = new TaskScenario(this::addOperator, limits, timing);
+        ReplayMarks marks = new ReplayMarks();
+        scenario.cluster.replayMarks = () -> marks;
         scenario.cluster.effectBudget = budget;
         scenario.cluster.startAttempt(1);
         scenario.cluster.simulation.runFor(Duration.ofMillis(100));
