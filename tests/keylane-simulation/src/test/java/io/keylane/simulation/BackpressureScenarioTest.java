@@ -83,6 +83,24 @@ class BackpressureScenarioTest {
         cluster.simulation.runUntil(() -> callCount >= 4000, Duration.ofSeconds(7));
     }
 
+    @ParameterizedTest(name = "timersPerKey={0}")
+    @ValueSource(ints = {17, 18})
+    void runsSlowKeysConcurrentlyIfTimersSlightlyExceedInitialBound(int timersPerKey) {
+        int keyCount = 200;
+        int timerCount = keyCount * timersPerKey;
+        cluster.function = new ScriptedFunction(1000);
+        IntStream.range(0, timerCount)
+                .forEach(index -> cluster.input.appendRecord(0, new Event("key-" + index % keyCount, 0, "timer:call")));
+        startWorkers(1);
+        cluster.commitInput();
+
+        advanceWatermark(TIMER_MILLIS);
+
+        // If each key blocked the others for one call, each of the two tasks would take 10 s.
+        cluster.simulation.runUntil(() -> callCount >= timerCount, Duration.ofSeconds(8));
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
     @Test
     void completesCheckpointsDuringChainOfSlowTimers() {
         cluster.input.appendRecord(0, new Event("slow", 0, "timer:repeat"));
@@ -239,9 +257,16 @@ class BackpressureScenarioTest {
 
     /** Runs the command in a record's text or a timer's tag. What follows a colon is the command of the timer or output. */
     private final class ScriptedFunction implements KeyedFunction<String, Event, String> {
-        private final AsyncCall<String, String> call =
-                new AsyncCall<>("service", this::startCall, Duration.ofSeconds(1), 8);
+        private final AsyncCall<String, String> call;
         private int timerCount;
+
+        ScriptedFunction() {
+            this(8);
+        }
+
+        ScriptedFunction(int maxConcurrency) {
+            call = new AsyncCall<>("service", this::startCall, Duration.ofSeconds(1), maxConcurrency);
+        }
 
         @Override
         public List<State<?>> getStates() {

@@ -123,6 +123,14 @@ final class SlowKeys {
                 : computeRecordsPerNano(queue, waits.getFirst()) * durationNanos;
     }
 
+    /** Like {@link #computeDrainableCount}, but needs only one finished record. The result may then be twice too high. */
+    double estimateDrainableCount(KeyQueue queue, long durationNanos) {
+        ArrayDeque<Wait> waits = waitsByQueue.get(queue);
+        return waits != null && queue.startedCount > waits.getFirst().keyFinishedCount()
+                ? computeRecordsPerNano(queue, waits.getFirst()) * durationNanos
+                : computeDrainableCount(queue, durationNanos);
+    }
+
     /** Returns the keys whose queue has reached half of its bound. */
     List<KeyReport> reportKeys() {
         List<KeyReport> reports = new ArrayList<>();

@@ -14,7 +14,7 @@ final class TimerQueueLimit {
     /** The timers that a key may get before any of them has run. */
     private static final int INITIAL_TIMER_COUNT = 16;
 
-    /** A slow key gets no more timers than it finishes in this time, which is below that of an overload. */
+    /** A slow key gets the timers that it finishes in this time, or up to twice as many before its rate is measured. */
     private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A key that drains the bound in this fraction of that time is fast, despite its waits. */
@@ -68,7 +68,8 @@ final class TimerQueueLimit {
             }
             return;
         }
-        double drainableCount = monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS);
+        // A key with few timers above the bound leaves it for the last time before its rate is measured.
+        double drainableCount = monitor.estimateDrainableCount(queue, MAX_DRAIN_NANOS);
         if (Double.isFinite(drainableCount)) {
             boolean followsOtherKey = lastSlowKey != null && !queue.key.equals(lastSlowKey);
             if (followsOtherKey || drainableCount > FAST_DRAIN_DIVISOR * maxTimerCount) {
