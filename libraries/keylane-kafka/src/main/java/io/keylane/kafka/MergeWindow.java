@@ -21,9 +21,13 @@ final class MergeWindow {
     private final long capacityBytes;
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private long byteCount;
+
+    /** Additional capacity, until the first entry is removed. */
+    private long extensionBytes;
+
     private long medianTimestamp;
 
-    /** The number of removals after which {@code medianTimestamp} is computed again. */
+    /** The number of additions and removals after which {@code medianTimestamp} is computed again. */
     private long medianValidityCount;
 
     MergeWindow(long startOffset, long capacityBytes) {
@@ -32,7 +36,21 @@ final class MergeWindow {
     }
 
     boolean isFull() {
-        return byteCount >= capacityBytes;
+        return byteCount >= capacityBytes + extensionBytes;
+    }
+
+    /** Returns the size beyond {@code capacityBytes} that the window has or may reach. */
+    long getExcessBytes() {
+        return Math.max(extensionBytes, byteCount - capacityBytes);
+    }
+
+    boolean isExtended() {
+        return extensionBytes > 0;
+    }
+
+    void setExtensionBytes(long newExtensionBytes) {
+        extensionBytes = newExtensionBytes;
+        medianValidityCount = 0;
     }
 
     @Nullable
@@ -43,12 +61,14 @@ final class MergeWindow {
     void addEntry(Entry entry) {
         entries.addLast(entry);
         byteCount += RecordCursor.estimateBytes(entry.record);
+        medianValidityCount--;
     }
 
     Entry removeEntry() {
         Entry entry = entries.removeFirst();
         byteCount -= RecordCursor.estimateBytes(entry.record);
         medianValidityCount--;
+        extensionBytes = 0;
         return entry;
     }
 
@@ -58,16 +78,18 @@ final class MergeWindow {
      */
     long getOrderTimestamp() {
         long timestamp = entries.getFirst().record.timestamp();
-        if (!isFull()) {
-            return timestamp;
-        }
+        return isFull() ? Math.min(timestamp, getMedianTimestamp()) : timestamp;
+    }
+
+    /** The window must not be empty. */
+    long getMedianTimestamp() {
         if (medianValidityCount <= 0) {
             medianTimestamp = entries.stream()
                     .mapToLong(entry -> entry.record.timestamp())
                     .sorted()
                     .toArray()[entries.size() / 2];
-            medianValidityCount = entries.size() / 8;
+            medianValidityCount = 1 + entries.size() / 4;
         }
-        return Math.min(timestamp, medianTimestamp);
+        return medianTimestamp;
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -98,11 +99,12 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             input.takeResponses();
             input.fillWindow(output);
         }
+        IntConsumer fillWindow = partition -> inputs.get(partition).fillWindow(output);
         int recordCount = 0;
         for (long byteCount = 0;
                 recordCount < maxRecordCount && byteCount < KafkaReader.MAX_POLL_BYTES;
                 recordCount++) {
-            ConsumerRecord<byte[], byte[]> record = merger.pollRecord();
+            ConsumerRecord<byte[], byte[]> record = merger.pollRecord(fillWindow);
             if (record == null) {
                 break;
             }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,17 @@ import org.jspecify.annotations.Nullable;
  *   <li>B waits until each partition's window is full or reaches sample N + 1, however long that takes.
  *   <li>B precedes the records that sample N + 1 does not cover, whatever their timestamps.
  *   <li>Timestamps order the rest. Those of one Kafka key override those of other records, as far as the windows reach.
+ *   <li>A full window that lies far ahead may begin with misdated records, so it is extended before other records pass it.
  * </ul>
  *
  * <p>It does no I/O and has no clock. Not thread-safe.
  */
 final class RecordMerger {
+    /** One extension takes at most this fraction of the capacity, which leaves some for windows that need one later. */
+    private static final int EXTENSION_DIVISOR = 4;
+
     private final MergeWindow[] windows;
+    private final long capacityBytes;
 
     /** The end offsets by partition, from {@code firstSampleIndex} on. They never decrease. */
     private final List<long[]> samples = new ArrayList<>();
@@ -38,8 +44,9 @@ final class RecordMerger {
 
     private long firstSampleIndex;
 
-    /** The windows share {@code capacityBytes}, which each may exceed by one record. */
+    /** The windows share {@code capacityBytes}, which each may exceed by one record. Their extensions share the same size again. */
     RecordMerger(long[] startOffsets, long capacityBytes) {
+        this.capacityBytes = capacityBytes;
         windows = Arrays.stream(startOffsets)
                 .mapToObj(offset -> new MergeWindow(offset, capacityBytes / startOffsets.length))
                 .toArray(MergeWindow[]::new);
@@ -115,9 +122,21 @@ final class RecordMerger {
         return true;
     }
 
-    /** Returns the next record, or null if that needs further records or samples. */
+    /**
+     * Returns the next record, or null if that needs further records or samples.
+     *
+     * @param fillWindow adds the available records of a partition whose window was extended
+     */
     @Nullable
-    ConsumerRecord<byte[], byte[]> pollRecord() {
+    ConsumerRecord<byte[], byte[]> pollRecord(IntConsumer fillWindow) {
+        Entry next = findNextEntry();
+        while (next != null && extendWindows(next, fillWindow)) {
+            next = findNextEntry();
+        }
+        return next == null ? null : removeHead(next);
+    }
+
+    private @Nullable Entry findNextEntry() {
         long oldestSampleIndex = Long.MAX_VALUE;
         long incompleteSampleIndex = Long.MAX_VALUE;
         for (MergeWindow window : windows) {
@@ -134,7 +153,34 @@ final class RecordMerger {
             next = getEarliestHead(oldestSampleIndex);
         }
         next = getUnblockedHead(next);
-        return next.sampleIndex() + 1 < incompleteSampleIndex ? removeHead(next) : null;
+        return next.sampleIndex() + 1 < incompleteSampleIndex ? next : null;
+    }
+
+    /** Extends the full windows that are later than most records in the window of {@code next}. Returns whether there was any. */
+    private boolean extendWindows(Entry next, IntConsumer fillWindow) {
+        long horizonTimestamp = windows[next.record().partition()].getMedianTimestamp();
+        int laterCount = 0;
+        long freeBytes = capacityBytes;
+        for (MergeWindow window : windows) {
+            laterCount += needsExtension(window, horizonTimestamp) ? 1 : 0;
+            freeBytes -= window.getExcessBytes();
+        }
+        long addedBytes = Math.min(capacityBytes / EXTENSION_DIVISOR, freeBytes / Math.max(1, laterCount));
+        boolean hasExtendedWindow = false;
+        for (int partition = 0; laterCount > 0 && addedBytes > 0 && partition < windows.length; partition++) {
+            MergeWindow window = windows[partition];
+            long extensionBytes = Math.min(window.getExcessBytes() + addedBytes, capacityBytes / EXTENSION_DIVISOR);
+            if (needsExtension(window, horizonTimestamp) && extensionBytes > window.getExcessBytes()) {
+                window.setExtensionBytes(extensionBytes);
+                fillWindow.accept(partition);
+                hasExtendedWindow = true;
+            }
+        }
+        return hasExtendedWindow;
+    }
+
+    private static boolean needsExtension(MergeWindow window, long horizonTimestamp) {
+        return !window.isExtended() && window.isFull() && window.getOrderTimestamp() > horizonTimestamp;
     }
 
     private long getNextSampleIndex() {

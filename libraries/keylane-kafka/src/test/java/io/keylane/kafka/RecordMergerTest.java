@@ -90,10 +90,10 @@ class RecordMergerTest {
         appendRecord(2, "card", 2);
         merger.addSample(new long[] {0, 0, 1});
         addRecords(2);
-        assertThat(merger.pollRecord()).isNull();
+        assertThat(merger.pollRecord(this::addRecords)).isNull();
         takeSample();
         takeSample();
-        assertThat(merger.pollRecord()).isNull();
+        assertThat(merger.pollRecord(this::addRecords)).isNull();
 
         drainLogs();
         assertKeyOrder();
@@ -132,6 +132,60 @@ class RecordMergerTest {
         drainLogs();
 
         assertKeyOrder();
+    }
+
+    @Test
+    void extendsWindowThatHasMostlyFutureRecords() {
+        mergeKeyBehindFutureRecords(30);
+
+        assertKeyOrder();
+    }
+
+    /** Expected to fail: an extended window holds 70 records, all of which are misdated. */
+    @Test
+    void keepsOrderOfKeyBehindFutureRecordsThatFillExtendedWindow() {
+        mergeKeyBehindFutureRecords(100);
+
+        assertThat(polled).hasSize(writtenCount);
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertKeyOrder);
+    }
+
+    /** Expected to fail: the order of appending overrides timestamps, although here they have the order of sending. */
+    @Test
+    void keepsOrderOfSendingWhenRetryReachesFormerPartitionLate() {
+        appendRecord(0, "card", 1000);
+        appendRecord(2, "card", 9000);
+        merger.addSample(new long[] {0, 0, 1});
+        merger.addSample(new long[] {0, 0, 1});
+        drainLogs();
+
+        assertThat(polled).hasSize(writtenCount);
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertKeyOrder);
+    }
+
+    /** Expected to fail: each window holds the whole first record of its partition, whatever its size. */
+    @Test
+    void staysWithinCapacityWithLargeRecordInEachPartition() {
+        int valueBytes = 40_000;
+        merger.addSample(new long[] {1, 1, 1});
+        long addedCount = IntStream.range(0, PARTITION_COUNT)
+                .filter(partition -> !merger.isFull(partition)
+                        && merger.tryAddRecord(new ConsumerRecord<>(
+                                "input",
+                                partition,
+                                0,
+                                0,
+                                TimestampType.CREATE_TIME,
+                                0,
+                                valueBytes,
+                                null,
+                                new byte[valueBytes],
+                                new RecordHeaders(),
+                                Optional.empty())))
+                .count();
+
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(addedCount * valueBytes)
+                .isLessThanOrEqualTo(2 * PARTITION_COUNT * 16_000));
     }
 
     @Test
@@ -208,6 +262,14 @@ class RecordMergerTest {
         assertThat(merger.getRetainedSampleCount()).isEqualTo(1);
     }
 
+    private void mergeKeyBehindFutureRecords(int futureCount) {
+        IntStream.range(0, futureCount).forEach(index -> appendRecord(0, "future-" + index, 30_000));
+        IntStream.range(0, 100).forEach(index -> appendRecord(0, "other", index));
+        appendRecord(0, "card", 1000);
+        appendRecord(2, "card", 1001);
+        drainLogs();
+    }
+
     private void appendRecord(int partition, String key, long timestamp) {
         logs.get(partition)
                 .add(new ConsumerRecord<>(
@@ -239,7 +301,9 @@ class RecordMergerTest {
     /** Returns whether there was any record. */
     private boolean pollRecords() {
         int formerCount = polled.size();
-        for (var record = merger.pollRecord(); record != null; record = merger.pollRecord()) {
+        for (var record = merger.pollRecord(this::addRecords);
+                record != null;
+                record = merger.pollRecord(this::addRecords)) {
             polled.add(record);
         }
         return polled.size() > formerCount;

@@ -108,6 +108,30 @@ class SequenceSinkTest extends BrokerFixture {
     }
 
     @Test
+    void reportsNoLossWhenTopicIsRecreatedDuringLookup() throws Exception {
+        try (StreamWriter writer = startAttempt()) {
+            publishValues(writer, 1, "a");
+            var batch = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+            var publication = CompletableFuture.runAsync(() -> publishValues(writer, 2, "b"));
+            var heldBatch = batch.get();
+            var lookup = broker.getProxy().holdNextRequest(ApiKeys.DESCRIBE_PRODUCERS);
+            heldBatch.client().close();
+            var heldLookup = lookup.get();
+            KafkaCluster proxied = createClusterBuilder(broker.getProxy().getAddress())
+                    .setProperty("batch.size", "100")
+                    .build();
+            broker.recreateTopic(proxied, topic, 1);
+            broker.produceRecords(List.of(new ProducerRecord<>(topic, "other")));
+            heldLookup.client().close();
+
+            assertThatThrownBy(publication::get)
+                    .cause()
+                    .isInstanceOf(KafkaException.class)
+                    .hasMessageContaining("recreated");
+        }
+    }
+
+    @Test
     void scansLogAfterProducerStateHasExpired() throws Exception {
         publishAndExpireState();
         try (StreamWriter current = openStream()) {

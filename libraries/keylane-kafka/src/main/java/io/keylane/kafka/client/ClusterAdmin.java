@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -81,6 +84,27 @@ public final class ClusterAdmin {
                 retries.recordError(error, "topic '%s': %s".formatted(name, error.message()));
             }
             client.requestMetadata();
+        }
+    }
+
+    /**
+     * Asks the brokers instead of the view, which may be old. Lookups name a topic, so they may have read its successor.
+     *
+     * @throws KafkaException if a broker lacks the topic or has another id for it
+     */
+    public void requireTopicId(String name, Uuid topicId) {
+        for (Node node : client.getView().responsiveBrokers()) {
+            var request = new MetadataRequest.Builder(List.of(name), /* allowAutoTopicCreation= */ false);
+            MetadataResponse response = retries.callBroker(node, request, MetadataResponse.class);
+            var topic = response == null ? null : response.data().topics().find(name);
+            Errors error = topic == null ? null : Errors.forCode(topic.errorCode());
+            if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION
+                    || (topic != null
+                            && error == Errors.NONE
+                            && !topic.topicId().equals(topicId))) {
+                client.requestMetadata();
+                throw new KafkaException("Kafka topic '%s' was deleted or recreated".formatted(name));
+            }
         }
     }
 

@@ -91,8 +91,15 @@ final class BatchSender {
         requirePartitions(invalid, retries);
         var states = ProducerStates.lookUpStates(
                 retries, PartitionOutput.listPartitions(invalid), catalog::getMinInSyncReplicas);
-        invalid.forEach(output ->
-                output.applyLookup(retries, Objects.requireNonNull(states.get(output.getPartition())), epochMillis));
+        for (PartitionOutput output : invalid) {
+            try {
+                output.applyLookup(retries, Objects.requireNonNull(states.get(output.getPartition())), epochMillis);
+            } catch (ConnectorException exception) {
+                // A recreated topic also lacks the confirmed records, but a new attempt continues in it.
+                new ClusterAdmin(retries).requireTopicId(output.getPartition().topic(), output.getTopicId());
+                throw exception;
+            }
+        }
         return false;
     }
 

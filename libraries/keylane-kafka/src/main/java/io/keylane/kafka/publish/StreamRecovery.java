@@ -50,7 +50,20 @@ final class StreamRecovery {
                 log.findLastEntry(retries, getStates(log.getPartition()).endOffset());
         ProgressRecord record = ProgressRecord.decodeRecord(entry == null ? new byte[0] : entry.value());
         Map<String, Uuid> topicIds = lookUpTopics(topics, record);
+        try {
+            return resolveStream(entry, record, topicIds, settings);
+        } catch (ConnectorException exception) {
+            // A topic that was recreated during the lookup also lacks the stream's records.
+            topicIds.forEach(new ClusterAdmin(retries)::requireTopicId);
+            throw exception;
+        }
+    }
 
+    private StreamState resolveStream(
+            ProgressLog.@Nullable Entry entry,
+            ProgressRecord record,
+            Map<String, Uuid> topicIds,
+            ProducerSettings settings) {
         Set<TopicPartition> uncommitted = entry == null
                 ? Set.of()
                 : new TransactionAudit(retries, log.getPartition().topic(), entry, states)
