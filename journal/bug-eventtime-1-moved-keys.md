@@ -17,7 +17,7 @@ never expired. The rule also trusted the first timestamp of an added partition, 
    sent and sample N covers B, sample N + 1 covers A. So B waits until it has been compared with everything up to N + 1, which includes open transactions, and it precedes
    everything beyond.
 4. **Timestamps order the rest**, to the millisecond. Within 16 MiB of look-ahead, a record also waits for an earlier one of its Kafka key, so a misdated record of another key has no
-   effect. Beyond it, a partition counts as no later than the median of its look-ahead.
+   effect. Beyond it, a partition counts as no later than the median of its look-ahead. A window that lies far ahead is [extended](bug-streams-3-misdated-records-exceed-window.md).
 5. **The end is a set of offsets:** the sample taken 5.5 minutes after the attempt began. After a checkpoint beyond it, a new attempt spreads the partitions again.
 
 ## What Kafka cannot tell

@@ -6,7 +6,7 @@
 
 **Cause.** Steps of 1 s, one switch per attempt, a partition count that only one reader checked, and no history for a new job.
 
-**Fix.** The first three follow from [the design](bug-eventtime-1-moved-keys.md). For the last, a starting worker reads up to 2,000 records of partition 0 around the start position (`KeyPlacement`). Unless the topic is empty, they have no keys, or at least 20 keys all match murmur2 or CRC-32 with the present count, a new job begins with the merge. So does an import of hand-written offsets. First timestamps were rejected as evidence, because they can be wrong and differ in any topic.
+**Fix.** The first three follow from [the design](bug-eventtime-1-moved-keys.md). For the last, a starting worker reads up to 2,000 records of partition 0 around the start position (`KeyPlacement`). Unless the topic is empty, they have no keys, or at least 20 keys all match murmur2 or CRC-32 with the present count, a new job begins with the merge. So does an import of hand-written offsets. The other partitions were [added to the sample later](bug-streams-4-retention-hides-addition.md). First timestamps were rejected as evidence, because they can be wrong and differ in any topic.
 
 **Test.** `AddedPartitionTest.suspectsAdditionUnlessKeysAtStartMatchPartitionCount`, `MembershipTest.givesPossiblyMovedSourceOneReaderOnlyInNewJob`, and those of the design.
 

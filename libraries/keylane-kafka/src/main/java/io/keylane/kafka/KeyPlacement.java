@@ -72,8 +72,8 @@ final class KeyPlacement {
                     FETCH_BYTES,
                     sample::addBatch);
             for (ByteBuffer key : sample.keys) {
-                matchesJavaPartitioner &= RecordPartitioner.hashKey(key.array(), partitionCount) == index;
-                matchesChecksumPartitioner &= computeChecksum(key.array()) % partitionCount == index;
+                matchesJavaPartitioner &= RecordPartitioner.hashKey(Utils.toArray(key), partitionCount) == index;
+                matchesChecksumPartitioner &= computeChecksum(Utils.toArray(key)) % partitionCount == index;
             }
             if (!(matchesJavaPartitioner || matchesChecksumPartitioner) || !sample.isConclusive()) {
                 return true;
