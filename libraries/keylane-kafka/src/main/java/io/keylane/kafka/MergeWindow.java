@@ -88,7 +88,7 @@ final class MergeWindow {
                     .mapToLong(entry -> entry.record.timestamp())
                     .sorted()
                     .toArray()[entries.size() / 2];
-            medianValidityCount = 1 + entries.size() / 4;
+            medianValidityCount = 1L + entries.size() / 4;
         }
         return medianTimestamp;
     }
