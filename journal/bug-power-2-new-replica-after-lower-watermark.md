@@ -21,3 +21,7 @@ erasures and added operators, which also lower the watermark, uncovered.
 
 **Cost.** A lookup decodes one expiry time more. Each edit flushes all memtables and empties the entry caches. Neither was measured.
 Stores and savepoints of earlier releases have no limits, so their runs start at the shard's stored watermark.
+
+**The finder's script.** It needs one early record to make storage reclaim, which the fix of known-49 prevents, so it now ends as incomplete. Its replacement has the same checks, and
+follows the early record with 52 more, each three hours later, which confirm the jump. It fails on 0.2.0. A model that wrote neither judged it as strict. The scripts of power-3 and
+storage-2 still pass, but reclaim nothing without the same addition.
