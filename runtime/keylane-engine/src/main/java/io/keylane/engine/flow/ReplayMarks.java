@@ -195,10 +195,13 @@ public final class ReplayMarks {
         return recordLimit;
     }
 
-    public void completeCheckpoint(long completedEpoch) {
+    public void completeCheckpoint(long completedEpoch, long nowNanos) {
         if (isReplaying) {
             synchronized (this) {
-                epoch = Math.max(epoch, completedEpoch);
+                if (completedEpoch > epoch) {
+                    epoch = completedEpoch;
+                    limits.values().forEach(limit -> limit.completeCheckpoint(nowNanos));
+                }
                 removeExpiredMarks();
             }
         }

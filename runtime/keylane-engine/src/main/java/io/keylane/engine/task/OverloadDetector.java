@@ -10,6 +10,7 @@ import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -39,6 +40,7 @@ final class OverloadDetector {
     private final EffectBudget budget;
     private final ReplayMarks marks;
     private final InputFlows flows;
+    private final EventLoop loop;
     private final ReplayMarks.FlowId[] flowIds;
     private final int taskIndex;
 
@@ -49,6 +51,7 @@ final class OverloadDetector {
 
     OverloadDetector(TaskContext context, InputFlows flows) {
         this.flows = flows;
+        loop = context.loop();
         budget = context.environment().effectBudget();
         marks = context.environment().replayMarks();
         taskIndex = context.taskIndex();
@@ -143,7 +146,7 @@ final class OverloadDetector {
     }
 
     void completeCheckpoint(long epoch, long uncommittedBytes) {
-        marks.completeCheckpoint(epoch);
+        marks.completeCheckpoint(epoch, loop.getNanos());
         while (finishedCountsByEpoch.size() > 1 && finishedCountsByEpoch.firstKey() < epoch) {
             finishedCountsByEpoch.pollFirstEntry();
         }

@@ -2,6 +2,7 @@ package io.keylane.engine.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ReplayMarksTest {
@@ -19,7 +20,7 @@ class ReplayMarksTest {
 
         for (int epoch = 1; epoch <= 1000; epoch++) {
             marks.observeRecord(FLOW, 0, 1, epoch);
-            marks.completeCheckpoint(epoch);
+            marks.completeCheckpoint(epoch, 0);
         }
 
         assertThat(marks.isReplayed(FLOW, 0, 100)).isTrue();
@@ -49,8 +50,36 @@ class ReplayMarksTest {
         assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(RECORD_LIMIT + 10);
         marks.observeExpensiveRecord(FLOW, RECORD_LIMIT);
         assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(RECORD_LIMIT + 9);
-        marks.completeCheckpoint(1000);
+        marks.completeCheckpoint(1000, 0);
         assertThat(marks.hasLimit(FLOW)).isFalse();
+    }
+
+    @Test
+    void doublesUsedLimitEveryTwoSecondsUntilExpensiveRecord() {
+        marks.addLimit(FLOW, RECORD_LIMIT, 0, 0);
+        startAttempt();
+
+        for (int epoch = 1; epoch <= 21; epoch++) {
+            observeTimers((int) marks.computeRecordLimit(FLOW));
+            marks.completeCheckpoint(epoch, TimeUnit.MILLISECONDS.toNanos(500L * epoch));
+        }
+
+        assertThat(marks.computeRecordLimit(FLOW)).isBetween(31L * RECORD_LIMIT, 33L * RECORD_LIMIT);
+        marks.observeExpensiveRecord(FLOW, RECORD_LIMIT);
+        assertThat(marks.computeRecordLimit(FLOW)).isLessThan(8L * RECORD_LIMIT);
+    }
+
+    @Test
+    void doesNotRaiseUnusedLimitOverTime() {
+        marks.addLimit(FLOW, RECORD_LIMIT, 0, 0);
+        startAttempt();
+
+        for (int epoch = 1; epoch <= 20; epoch++) {
+            observeTimers(1);
+            marks.completeCheckpoint(epoch, TimeUnit.SECONDS.toNanos(epoch));
+        }
+
+        assertThat(marks.computeRecordLimit(FLOW)).isEqualTo(RECORD_LIMIT);
     }
 
     private void startAttempt() {
