@@ -11,3 +11,5 @@ Found by a model's independent test of security and monitoring.
 whose names suggest a credential. A job that quotes a credential under another name is not recognized.
 
 **Test.** `WorkerRoleTest.quotesNoCredentialOfInvalidArguments`. **Cost.** None.
+
+An independent test of this fix found that `password:VALUE`, a typo for `=`, was still quoted. It is masked too.

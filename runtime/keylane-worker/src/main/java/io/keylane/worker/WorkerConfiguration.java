@@ -35,7 +35,7 @@ public final class WorkerConfiguration {
 
     private static final String CREDENTIAL_NAME =
             "(?is)(?:password|secret|token|jaas|credential|user\\.info|keystore\\.key)";
-    private static final Pattern CREDENTIAL_ASSIGNMENT = Pattern.compile(CREDENTIAL_NAME + "[^=]*=(.+)");
+    private static final Pattern CREDENTIAL_ASSIGNMENT = Pattern.compile(CREDENTIAL_NAME + "[^=:]*[=:](.+)");
     private static final Pattern CREDENTIAL_OPTION = Pattern.compile("-[^=]*" + CREDENTIAL_NAME);
 
     public static final Setting<String> JOB = new Setting<>(

@@ -54,6 +54,7 @@ class WorkerRoleTest {
                 "worker.job-arguments=[\"password=\"s3cret\"\"]",
                 "worker.job-arguments [\"s3cret\"]",
                 "worker.job-arguments [\"s3cret\", \"a=b\"]",
+                "worker.job-arguments=[\"ssl.key.password:s3cret\"]",
                 "worker.job-arguments=[\"ssl.key.password=s3cret\"]"
             })
     void quotesNoCredentialOfInvalidArguments(String assignment) {
