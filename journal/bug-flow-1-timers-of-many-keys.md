@@ -10,4 +10,6 @@ with calls of 100 ms. After 66 s, 11,213 had fired. 0.2.0 fired all in 10 s.
 **Test.** `BackpressureScenarioTest.runsSlowKeysConcurrentlyIfTimersSlightlyExceedInitialBound`, which timed out without the fix.
 
 **Cost.** The estimate counts the running timer, so it is up to twice too high. By calculation, a slow key that follows another can delay a checkpoint by 4 s instead of 2 s.
-Keys that each have more timers than that at one event time still overlap only in part.
+
+**What remains.** Keys that each have more timers than that at one event time still run almost one after another: of 300 keys with 50 such timers each, 2,086 timers fired in 60 s.
+A higher bound would delay checkpoints, and a cursor that skips a key was not attempted. `failsToRunSlowKeysConcurrentlyIfTimersExceedDrainTime` is expected to fail.

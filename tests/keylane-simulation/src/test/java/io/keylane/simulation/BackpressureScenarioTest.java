@@ -101,6 +101,22 @@ class BackpressureScenarioTest {
         assertThat(getAttempt()).isEqualTo(1);
     }
 
+    /** Expected to fail: timers of one time are sorted by key, and a key with 5 s of timers exceeds the highest bound. */
+    @Test
+    void failsToRunSlowKeysConcurrentlyIfTimersExceedDrainTime() {
+        cluster.function = new ScriptedFunction(1000);
+        IntStream.range(0, 2000)
+                .forEach(index -> cluster.input.appendRecord(0, new Event("key-" + index % 40, 0, "timer:call")));
+        startWorkers(1);
+        cluster.commitInput();
+
+        advanceWatermark(TIMER_MILLIS);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(callCount).isGreaterThanOrEqualTo(2000));
+    }
+
     @Test
     void completesCheckpointsDuringChainOfSlowTimers() {
         cluster.input.appendRecord(0, new Event("slow", 0, "timer:repeat"));
