@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Left.** With zones, two holders of different zones that are both down across a leader change still wait the longer delay. Storing each node's zone would end that.
+`ShardMoveTest.failsToMoveOffNodesOfTwoZonesAfterLeaderChange` is expected to fail.

@@ -1,6 +1,7 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.JobState;
@@ -79,6 +80,23 @@ final class ShardMoveTest {
         cluster.runForMillis(50_000);
 
         assertMovedOff(3, 4);
+    }
+
+    /** Expected to fail: a new leader takes all holders of replicas that have not reported for one zone. */
+    @Test
+    void failsToMoveOffNodesOfTwoZonesAfterLeaderChange() {
+        IntStream.range(0, 5).forEach(node -> cluster.storageNodes.get(node).zone = "zone-" + node);
+        cluster.runForMillis(10_000);
+        int version = cluster.getJob().placement().version();
+
+        cluster.crashNode("storage-3");
+        cluster.crashNode("storage-4");
+        cluster.log.changeLeader();
+        cluster.runForMillis(50_000);
+
+        int laterVersion = cluster.getJob().placement().version();
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(laterVersion).isGreaterThan(version));
     }
 
     @Test
