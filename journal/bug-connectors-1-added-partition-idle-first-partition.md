@@ -6,10 +6,8 @@
 
 **Cause.** Only the reader of partition 0 checked the partition count, and an idle one holds nothing back.
 
-**Fix.** Each fetch is checked, and newer records wait for the next attempt; see [the design](bug-eventtime-1-moved-keys.md). No partition is idle meanwhile. Since the emitted records are older than the addition, their event times are no longer discarded. If all partitions of a source are idle, only the metadata poll finds an addition, so another source can move the watermark for up to 0.5 s.
+**Fix.** Each fetch is checked, and newer records wait for the next attempt; see [the design](bug-eventtime-1-moved-keys.md). No partition is idle meanwhile. Since the emitted records are older than the addition, their event times are no longer discarded. If all partitions of a source are idle, another source moves the watermark only after the check of [core-1](bug-core-1-idle-partition-outage.md), which includes the partition count.
 
-**Test.** `AddedPartitionTest.emitsNoRecordThatIsNewerThanUnreadPartition`.
+**Test.** `AddedPartitionTest.emitsNoRecordThatIsNewerThanUnreadPartition` and `answersRequestWithAcknowledgedRecordsUnlessPartitionWasAdded`; `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource`.
 
 **Cost.** See the design.
-
-**Expected failure.** `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource` with `isPartitionAdded=true`. The partition count ages like an end offset; see [core-1](bug-core-1-idle-partition-outage.md).

@@ -11,5 +11,3 @@
 **Test.** `ReplicatedTopicTest.reportsPartitionWithoutLeaderAndKeepsItFromIdleness`.
 
 **Cost.** See [core-1](bug-core-1-idle-partition-outage.md).
-
-**Expected failure.** `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource`; see [core-1](bug-core-1-idle-partition-outage.md).

@@ -6,12 +6,18 @@
 
 **Cause.** The source's answers were needed only to become idle. Nothing limited how long that held.
 
-**Fix.** An idle partition releases the watermark only while `SourceReader.isEndOffsetCurrent` holds. For Kafka that is 300 ms and two round trips from the *request* of the last leader confirmation, so a pause of the worker expires it too. After 2 s without one, the idle timeout starts again, which gives producers time to retry.
+**Rule.** The watermark passes an idle partition only on evidence that was requested after the records that advance the watermark were read, by whichever task. So a record is overtaken
+only if a record that makes it late was read before it was acknowledged. No rule can cover that case: when the timer is due, the record does not exist.
 
-What remains: the watermark can pass an idle partition for that time, and for the rest of the open epoch if its worker is paused. A record is then overtaken only if `maxOutOfOrderness` is shorter. Closing this needs a round trip between all workers for each watermark, because one number per sender cannot say since when a partition is idle. A bound by the wall clock was rejected: it is wrong for replayed input, and would move the watermark when all partitions are idle.
+**Fix.** Each task sends a second number with its watermark, the lowest `IdleLimit` of its partitions, and the job's watermark stays at or below all of them. The exchange proposes the watermark that ignores idle partitions.
+A task that receives a proposal calls `SourceReader.requestEndOffset` for each idle partition, and raises the limit once it has read up to the answer. Kafka's answer is the confirmed log end, which includes open transactions and
+records with `acks=1`, followed by a check for a further partition. After 2 s without any confirmation, the idle timeout also starts again, which gives producers time to retry.
 
-**Test.** `IdleSourceTest.holdsWatermarkWhileEndOffsetOfIdlePartitionIsOutdated`, `KafkaSourceTest.continuesAfterBrokerRestart`.
+**Failed attempt.** The first fix let a confirmation hold for 300 ms from its request. Any such confirmation is older than its use, so the watermark could pass a new record for that time and the rest of the open epoch.
+A bound by the wall clock was rejected: it is wrong for replayed input, and would move the watermark when all partitions are idle.
 
-**Cost.** Leaders of busy partitions are confirmed too: up to 5 more requests per second, worker and broker. Idleness is checked every 100 ms.
+**Tests.** `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource`, `holdsWatermarkWhileEndOffsetOfIdlePartitionIsOutdated` and `holdsWatermarkForUnreadRecordOfPartitionThatIsAlreadyIdle`;
+`ExchangeTest.proposesWatermarkUntilIdleLimitOfOtherWorkerPermitsIt`; `AddedPartitionTest.answersRequestWithAcknowledgedRecordsUnlessPartitionWasAdded`; `KafkaSourceTest.continuesAfterBrokerRestart`.
 
-**Expected failure.** `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource`. Any confirmation is older than its use, and a record can be acknowledged in between. A shorter validity narrows that interval, and only a confirmation that is requested after each watermark removes it. That protocol was not built.
+**Cost.** Exchange frames have one more field. While a partition is idle and the watermark moves, each advance needs a second pass through the exchange, and a worker sends up to 20 rounds of small requests per second and topic.
+The delay is not measured. Leaders of busy partitions are confirmed too: up to 5 requests per second, worker and broker.

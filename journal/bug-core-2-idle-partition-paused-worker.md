@@ -6,10 +6,8 @@
 
 **Cause.** The resumed task closed the missed epochs with its old idle watermark, before the fetcher had run.
 
-**Fix.** Its end offsets have expired by then; see [core-1](bug-core-1-idle-partition-outage.md).
+**Fix.** Its partition permits only the watermark that it had confirmed before the pause; see [core-1](bug-core-1-idle-partition-outage.md).
 
 **Test.** Those of [core-1](bug-core-1-idle-partition-outage.md).
 
 **Cost.** See [core-1](bug-core-1-idle-partition-outage.md).
-
-**Expected failure.** `IdleSourceTest.holdsWatermarkForRecordAfterLastResponseOfIdleSource`; see [core-1](bug-core-1-idle-partition-outage.md).

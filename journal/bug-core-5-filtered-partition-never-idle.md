@@ -6,7 +6,7 @@
 
 **Cause.** Any change of the offset restarted the idle timeout, but only event times move the watermark.
 
-**Fix.** Only a record whose event time can move the watermark restarts it. Unread offsets suspend the idleness without restarting the timeout.
+**Fix.** Only a record whose event time can move the watermark restarts it. Unread offsets delay the watermark without restarting the timeout.
 
 **Test.** `IdleSourceTest.ignoresPartitionWhoseRecordsHaveNoEventTime`.
 

@@ -10,6 +10,7 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Applies a decoder to the records of a topic, on the task's thread. */
@@ -59,8 +60,8 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             }
 
             @Override
-            public boolean isEndOffsetCurrent(int partition) {
-                return reader.isEndOffsetCurrent(partition);
+            public LongSupplier requestEndOffset(int partition) {
+                return reader.requestEndOffset(partition);
             }
 
             @Override

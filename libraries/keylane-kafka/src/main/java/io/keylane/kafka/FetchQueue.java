@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.SourceOutput;
+import io.keylane.kafka.client.EndOffsetRequest;
 import io.keylane.kafka.client.FetchTarget;
 import io.keylane.kafka.client.FetchedRecords;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,8 +101,8 @@ final class FetchQueue implements FetchTarget {
     }
 
     @Override
-    public void confirmCaughtUp(int partition, long expiryMillis) {
-        getQueue(partition).confirmCaughtUp(expiryMillis);
+    public void confirmCaughtUp(int partition) {
+        getQueue(partition).confirmCaughtUp();
     }
 
     @Override
@@ -135,6 +137,13 @@ final class FetchQueue implements FetchTarget {
     /** Returns whether the topic has partitions that the attempt does not read, so that none of its partitions may be idle. */
     boolean hasUnreadPartitions() {
         return partitionCount > readPartitionCount;
+    }
+
+    /** See {@link io.keylane.api.connector.SourceReader#requestEndOffset}. */
+    LongSupplier requestEndOffset(Fetcher fetcher, int partition) {
+        var request = new EndOffsetRequest(this, partition);
+        fetcher.requestEndOffset(request);
+        return () -> request.getEndOffset(alignment == null ? reportedPartitionCount : readPartitionCount);
     }
 
     /** Passes a higher partition count to {@code output}, if records may be newer than an unread partition. It covers all polled records. */

@@ -5,6 +5,7 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.client.BatchConsumer;
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.EndOffsetRequest;
 import io.keylane.kafka.client.EndOffsetSampler;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
@@ -78,6 +79,10 @@ final class Fetcher {
     /** Fetches {@code partition} again from {@code offset}. {@code queue} may still receive responses that were fetched before. */
     void rewindPartition(FetchQueue queue, int partition, long offset, int leaderEpoch) {
         submitChange(consumer -> consumer.rewindPartition(partition, offset, leaderEpoch, queue));
+    }
+
+    void requestEndOffset(EndOffsetRequest request) {
+        submitChange(consumer -> consumer.requestEndOffset(request));
     }
 
     void removeReader(FetchQueue queue) {

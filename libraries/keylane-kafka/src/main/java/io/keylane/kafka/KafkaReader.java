@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +98,8 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     }
 
     @Override
-    public boolean isEndOffsetCurrent(int partition) {
-        return queue.getQueue(partition).isEndOffsetCurrent();
+    public LongSupplier requestEndOffset(int partition) {
+        return queue.requestEndOffset(fetcher, partition);
     }
 
     @Override

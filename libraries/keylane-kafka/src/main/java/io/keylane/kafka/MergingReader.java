@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -140,8 +141,8 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     }
 
     @Override
-    public boolean isEndOffsetCurrent(int partition) {
-        return queue.getQueue(partition).isEndOffsetCurrent();
+    public LongSupplier requestEndOffset(int partition) {
+        return queue.requestEndOffset(fetcher, partition);
     }
 
     @Override

@@ -20,7 +20,6 @@ final class PartitionQueue {
     private volatile int fetchLimitBytes;
 
     private volatile long endOffset = -1;
-    private volatile long endOffsetExpiryMillis = Long.MIN_VALUE;
     private volatile long confirmationMillis = BrokerClient.getMonotonicMillis();
 
     PartitionQueue(PartitionOffset start) {
@@ -43,14 +42,9 @@ final class PartitionQueue {
         endOffset = offset;
     }
 
-    void confirmCaughtUp(long expiryMillis) {
-        endOffsetExpiryMillis = expiryMillis;
+    void confirmCaughtUp() {
         confirmationMillis = BrokerClient.getMonotonicMillis();
         responseCount.incrementAndGet();
-    }
-
-    boolean isEndOffsetCurrent() {
-        return BrokerClient.getMonotonicMillis() < endOffsetExpiryMillis;
     }
 
     /** Returns whether Kafka may have records beyond the end offset, on a leader that does not answer. */

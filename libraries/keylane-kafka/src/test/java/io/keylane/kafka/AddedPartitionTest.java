@@ -9,6 +9,7 @@ import io.keylane.api.connector.ReaderAlignment;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -100,6 +101,26 @@ class AddedPartitionTest extends BrokerFixture {
             assertThat(reader.nextOffset).isEqualTo(offset + 1);
             assertThat(alignment.hasAddedPartitions).isTrue();
             assertThat(reader.hasUnreadInput(1)).isTrue();
+        }
+    }
+
+    @Test
+    void answersRequestWithAcknowledgedRecordsUnlessPartitionWasAdded() throws Exception {
+        source.setAlignment(new ManualAlignment(List.of(3)));
+        try (var reader = new TestReader(source, source.discoverPartitions().subList(1, 2))) {
+            for (int index = 0; index < 5; index++) {
+                long offset = broker.produceRecords(List.of(new ProducerRecord<>(topic, 1, "key", "value")));
+                assertThat(TestReader.awaitAnswer(reader.requestEndOffset(1))).isEqualTo(offset + 1);
+            }
+            broker.setPartitionCount(topic, 4);
+            broker.produceRecords(List.of(new ProducerRecord<>(topic, 3, "key", "added")));
+            LongSupplier request = reader.requestEndOffset(1);
+            long responseCount = reader.getResponseCount(1);
+            while (reader.getResponseCount(1) < responseCount + 2) {
+                Thread.sleep(10);
+            }
+
+            assertThat(request.getAsLong()).isEqualTo(Long.MAX_VALUE);
         }
     }
 

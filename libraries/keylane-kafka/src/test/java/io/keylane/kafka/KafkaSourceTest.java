@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -111,18 +112,17 @@ class KafkaSourceTest extends BrokerFixture {
         List<PartitionOffset> start = source.discoverPartitions();
         try (TestReader running = new TestReader(source, start)) {
             running.readThrough("a");
-            while (!running.isEndOffsetCurrent(0)) {
-                Thread.sleep(10);
-            }
+            assertThat(TestReader.awaitAnswer(running.requestEndOffset(0))).isPositive();
             broker.stopServer();
-            while (running.isEndOffsetCurrent(0)) {
-                Thread.sleep(10);
-            }
+            LongSupplier requestDuringOutage = running.requestEndOffset(0);
+            Thread.sleep(200);
+            assertThat(requestDuringOutage.getAsLong()).isEqualTo(Long.MAX_VALUE);
             try (TestReader openedDuringOutage = new TestReader(source, start)) {
                 broker.startServer();
                 produceTransaction(true, "b");
                 assertThat(running.readThrough("b")).containsExactly("a", "b");
                 assertThat(openedDuringOutage.readThrough("b")).containsExactly("a", "b");
+                assertThat(TestReader.awaitAnswer(requestDuringOutage)).isPositive();
             }
         }
     }

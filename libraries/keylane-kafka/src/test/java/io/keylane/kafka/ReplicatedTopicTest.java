@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
@@ -89,6 +90,27 @@ class ReplicatedTopicTest {
             second.stopServer();
             assertThat(topic.transferValue("c")).containsExactly("a", "b", "c");
             second.startServer();
+        }
+    }
+
+    @Test
+    @Timeout(30)
+    void discoversPartitionsWhileFollowerInSyncIsUnreachable() throws Exception {
+        try (var topic = new OpenTopic("unreachable-follower", List.of(1, 3), Map.of())) {
+            topic.transferValue("a");
+            third.getProxy().setReachable(false);
+            KafkaCluster proxied = KafkaCluster.builder(first.getProxy().getAddress())
+                    .setProperty("client.id", "unreachable-follower")
+                    .build();
+            KafkaSource source =
+                    KafkaSource.builder(proxied, topic.partition.topic()).build();
+
+            assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
+            try (var reader = new TestReader(source, source.discoverPartitions())) {
+                assertThat(reader.readThrough("a")).containsExactly("a");
+            }
+        } finally {
+            third.getProxy().setReachable(true);
         }
     }
 

@@ -18,6 +18,7 @@ final class RequestProxy implements AutoCloseable {
     private final AtomicReference<CompletableFuture<HeldRequest>> interception = new AtomicReference<>();
     private final AtomicInteger requestCount = new AtomicInteger();
     private final int brokerPort;
+    private volatile boolean isReachable = true;
     private volatile ApiKeys heldApiKey = ApiKeys.END_TXN;
 
     /** A request that has not reached the broker. Its client still waits for the response. */
@@ -49,6 +50,11 @@ final class RequestProxy implements AutoCloseable {
         return "127.0.0.1:" + listener.getLocalPort();
     }
 
+    /** While {@code reachable} is false, each request closes its connection. */
+    void setReachable(boolean reachable) {
+        isReachable = reachable;
+    }
+
     int getRequestCount() {
         return requestCount.get();
     }
@@ -68,8 +74,7 @@ final class RequestProxy implements AutoCloseable {
                     broker.getInputStream().transferTo(client.getOutputStream());
                 }
             });
-            while (true) {
-                byte[] frame = readFrame(client);
+            for (byte[] frame = readFrame(client); isReachable; frame = readFrame(client)) {
                 requestCount.incrementAndGet();
                 boolean isHeld = ByteBuffer.wrap(frame).getShort(Integer.BYTES) == heldApiKey.id;
                 CompletableFuture<HeldRequest> future = isHeld ? interception.getAndSet(null) : null;

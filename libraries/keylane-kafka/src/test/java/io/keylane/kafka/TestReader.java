@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Polls a source as a task does: after an empty poll, only a wake-up makes it poll again. */
@@ -63,8 +64,15 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
         return reader.hasUnreadInput(partition) || reader.getEndOffset(partition) > nextOffset;
     }
 
-    boolean isEndOffsetCurrent(int partition) {
-        return reader.isEndOffsetCurrent(partition);
+    LongSupplier requestEndOffset(int partition) {
+        return reader.requestEndOffset(partition);
+    }
+
+    static long awaitAnswer(LongSupplier request) throws InterruptedException {
+        while (request.getAsLong() == Long.MAX_VALUE) {
+            Thread.sleep(10);
+        }
+        return request.getAsLong();
     }
 
     /** Waits without reading a record. */

@@ -1,5 +1,7 @@
 package io.keylane.api.connector;
 
+import java.util.function.LongSupplier;
+
 /** Reads some partitions of a source, with a bounded buffer. One task thread calls it, and no method blocks. */
 public interface SourceReader<T> extends AutoCloseable {
     /** Passes at most {@code maxRecordCount} records to {@code output} in offset order, and returns their number. */
@@ -14,11 +16,15 @@ public interface SourceReader<T> extends AutoCloseable {
     }
 
     /**
-     * Returns false while the end offset of {@code partition} may be outdated, as during an outage or after a pause of the process. An
-     * idle partition holds the watermark back meanwhile.
+     * Asks for an end offset of the idle {@code partition} that covers all records written before this call. The result supplies {@link
+     * Long#MAX_VALUE} until that is known, and for as long as the source has a partition that the job does not know. The watermark passes an
+     * idle partition only as far as the other partitions had come at such a request. By default, the second response from now answers it.
      */
-    default boolean isEndOffsetCurrent(int partition) {
-        return true;
+    default LongSupplier requestEndOffset(int partition) {
+        long formerCount = getResponseCount(partition);
+        return () -> formerCount < 0 || getResponseCount(partition) - formerCount >= 2
+                ? getEndOffset(partition)
+                : Long.MAX_VALUE;
     }
 
     /**

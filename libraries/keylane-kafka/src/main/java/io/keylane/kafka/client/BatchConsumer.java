@@ -36,9 +36,6 @@ public final class BatchConsumer {
 
     static final long CONFIRMATION_INTERVAL_MILLIS = 200;
 
-    /** A confirmation is valid from its request until the next one is this late. */
-    private static final long CONFIRMATION_TOLERANCE_MILLIS = 100;
-
     /** Each consecutive refusal adds up to this time to the broker's throttle time. */
     private static final long QUOTA_BACKOFF_MILLIS = 1000;
 
@@ -54,12 +51,12 @@ public final class BatchConsumer {
     private final Set<FetchPosition> positions = new LinkedHashSet<>();
     private final Map<Integer, Fetch> fetchesByNodeId = new HashMap<>();
     private final GrowthMonitor growthMonitor;
+    private final EndOffsetRequests endOffsetRequests;
     private final Map<FetchTarget, EndOffsetSampler> samplersByTarget = new HashMap<>();
     private final Map<Integer, Integer> refusalCountsByNodeId = new HashMap<>();
     private long quotaEndMillis = Long.MIN_VALUE;
     private @Nullable OffsetQuery confirmation;
     private List<FetchPosition> unconfirmedPositions = List.of();
-    private long lastRoundTripMillis;
     private long confirmationMillis = BrokerClient.getMonotonicMillis();
 
     public BatchConsumer(BrokerClient client, ConsumerConfig config, String topic, Uuid topicId) {
@@ -68,6 +65,7 @@ public final class BatchConsumer {
         this.topic = topic;
         this.topicId = topicId;
         growthMonitor = new GrowthMonitor(client, topic);
+        endOffsetRequests = new EndOffsetRequests(client, topic, growthMonitor);
         client.watchTopic(topic);
     }
 
@@ -95,7 +93,13 @@ public final class BatchConsumer {
         samplersByTarget.put(target, new EndOffsetSampler(client, topic, partitionCount, listener));
     }
 
+    /** The request stays unanswered if its target is removed. */
+    public void requestEndOffset(EndOffsetRequest request) {
+        endOffsetRequests.addRequest(request);
+    }
+
     public void removeTarget(FetchTarget target) {
+        endOffsetRequests.removeTarget(target);
         samplersByTarget.remove(target);
         positions.removeIf(position -> position.getTarget().equals(target));
     }
@@ -115,6 +119,8 @@ public final class BatchConsumer {
         for (EndOffsetSampler sampler : samplersByTarget.values()) {
             delayMillis = Math.min(delayMillis, sampler.pollSample(nowMillis, getMinQueryIntervalMillis(nowMillis)));
         }
+        delayMillis =
+                Math.min(delayMillis, endOffsetRequests.pollRequests(nowMillis, getMinQueryIntervalMillis(nowMillis)));
         client.pollConnections(delayMillis);
         for (Fetch fetch : List.copyOf(fetchesByNodeId.values())) {
             if (fetch.call.isDone()) {
@@ -244,23 +250,13 @@ public final class BatchConsumer {
         if (query != null && query.pollCompletion()) {
             confirmation = null;
             Map<TopicPartition, Long> highWatermarks = query.getOffsets();
-            // A pause of this process prolongs only one round trip.
-            long roundTripMillis = Math.min(lastRoundTripMillis, nowMillis - confirmationMillis);
-            lastRoundTripMillis = nowMillis - confirmationMillis;
-            long expiryMillis = confirmationMillis
-                    + CONFIRMATION_INTERVAL_MILLIS
-                    + CONFIRMATION_TOLERANCE_MILLIS
-                    + 2 * roundTripMillis;
             for (FetchPosition position : unconfirmedPositions) {
                 Long highWatermark = highWatermarks.get(position.getPartition());
                 if (highWatermark != null) {
                     updatePosition(
                             position,
                             () -> position.confirmLeader(
-                                    query.getLeaderEpoch(position.getPartition()),
-                                    highWatermark,
-                                    confirmationMillis,
-                                    expiryMillis));
+                                    query.getLeaderEpoch(position.getPartition()), highWatermark, confirmationMillis));
                 }
             }
         } else if (query == null

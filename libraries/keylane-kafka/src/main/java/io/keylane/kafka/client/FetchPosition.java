@@ -45,8 +45,8 @@ final class FetchPosition {
     private long confirmedEndOffset;
     private long lastStableOffset;
 
-    /** That of the confirmation of {@code confirmedEndOffset}, until the target has got it. */
-    private long pendingExpiryMillis = Long.MIN_VALUE;
+    /** The lowest confirmed end offset that the target has not reached, or {@link Long#MAX_VALUE}. */
+    private long pendingEndOffset = Long.MAX_VALUE;
 
     private long lastRecordsMillis = Long.MIN_VALUE;
 
@@ -186,7 +186,7 @@ final class FetchPosition {
     }
 
     /** Handles the high watermark of a leader whose followers have confirmed {@code leaderEpoch}. See {@link FetchTarget#confirmCaughtUp}. */
-    void confirmLeader(int leaderEpoch, long highWatermark, long requestMillis, long expiryMillis) {
+    void confirmLeader(int leaderEpoch, long highWatermark, long requestMillis) {
         if (leaderEpoch == missingOffsetEpoch) {
             throw new ConnectorException(
                     "Kafka no longer has the next offsets {%s=%d}: retention or truncation removed input"
@@ -203,14 +203,14 @@ final class FetchPosition {
             target.setEndOffset(partition.partition(), highWatermark);
         }
         confirmedEndOffset = highWatermark;
-        pendingExpiryMillis = expiryMillis;
+        pendingEndOffset = Math.min(pendingEndOffset, highWatermark);
         deliverConfirmation();
     }
 
     private void deliverConfirmation() {
-        if (offset >= confirmedEndOffset && pendingExpiryMillis != Long.MIN_VALUE) {
-            target.confirmCaughtUp(partition.partition(), pendingExpiryMillis);
-            pendingExpiryMillis = Long.MIN_VALUE;
+        if (offset >= pendingEndOffset) {
+            target.confirmCaughtUp(partition.partition());
+            pendingEndOffset = Long.MAX_VALUE;
         }
     }
 

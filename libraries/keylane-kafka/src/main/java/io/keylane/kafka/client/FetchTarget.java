@@ -17,11 +17,8 @@ public interface FetchTarget {
     /** Reports the high watermark, which includes open transactions, also while the target is full. */
     void setEndOffset(int partition, long endOffset);
 
-    /**
-     * The target has received all records, committed or not, that the current leader had at a recent request. The next confirmation is
-     * due before the monotonic {@code expiryMillis}.
-     */
-    void confirmCaughtUp(int partition, long expiryMillis);
+    /** The target has received all records, committed or not, that the current leader had at a recent request. */
+    void confirmCaughtUp(int partition);
 
     /** Follows one or more releases. */
     void flushRecords();

@@ -2,6 +2,7 @@ package io.keylane.kafka.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the consumer's thread. No method blocks.
  */
 final class GrowthMonitor {
-    private record HeldRecords(FetchedRecords records, FetchTarget target) {}
+    /** {@code release} receives the partition count. */
+    private record HeldRecords(IntConsumer release, FetchTarget target) {}
 
     private record Check(List<HeldRecords> held, int partitionCount, PartitionCountCheck query) {}
 
@@ -39,7 +41,12 @@ final class GrowthMonitor {
     }
 
     void addRecords(FetchedRecords records, FetchTarget target) {
-        unchecked.add(new HeldRecords(records, target));
+        requestCheck(checkedCount -> target.releaseRecords(records, checkedCount), target);
+    }
+
+    /** Passes a partition count that is checked after this call to {@code listener}. */
+    void requestCheck(IntConsumer listener, FetchTarget target) {
+        unchecked.add(new HeldRecords(listener, target));
     }
 
     /** Reads responses and starts calls. */
@@ -59,7 +66,7 @@ final class GrowthMonitor {
 
     private void completeCheck(Check completed, long nowMillis) {
         if (completed.query.isPartitionAbsent()) {
-            completed.held.forEach(held -> held.target.releaseRecords(held.records, completed.partitionCount));
+            completed.held.forEach(held -> held.release.accept(completed.partitionCount));
             completed.held.forEach(held -> held.target.flushRecords());
             return;
         }

@@ -95,22 +95,41 @@ public final class OffsetQuery {
                 remaining -> sampleOffsets(retries, retries.getClient().getView(), remaining, target));
     }
 
-    /** Returns the offset of each partition, confirmed by all its in-sync replicas. */
+    /**
+     * Returns the offset of each partition, confirmed by the in-sync replicas that this process can reach. If all of those have lost their
+     * controller, it may be too low, which at worst makes a new job start earlier.
+     */
     public static Map<TopicPartition, Long> listOffsets(
             RetryLoop retries, Collection<TopicPartition> partitions, Target target) {
         BrokerClient client = retries.getClient();
         return retries.collectResults(
                 partitions, remaining -> new OffsetQuery(client, client.getView(), remaining, target, node -> node)
+                        .ignoreUnreachableFollowers()
                         .requireConfirmation(topic -> 1)
                         .awaitOffsets(retries));
+    }
+
+    private OffsetQuery ignoreUnreachableFollowers() {
+        Set<Integer> responsiveIds = getResponsiveIds();
+        partitions.replaceAll((partition, replicas) -> new ClusterView.Partition(
+                replicas.leaderId(),
+                replicas.leaderEpoch(),
+                replicas.replicas(),
+                replicas.inSyncReplicas().stream()
+                        .filter(responsiveIds::contains)
+                        .toList()));
+        return this;
+    }
+
+    private Set<Integer> getResponsiveIds() {
+        return view.responsiveBrokers().stream().map(Node::id).collect(Collectors.toSet());
     }
 
     /** Also asks the followers. {@code minInSyncReplicas} may underestimate a topic's setting. */
     OffsetQuery requireConfirmation(ToIntFunction<String> minInSyncReplicas) {
         getMinInSyncReplicas = minInSyncReplicas;
         startCalls(Target.LOG_END, false);
-        Set<Integer> responsiveIds =
-                view.responsiveBrokers().stream().map(Node::id).collect(Collectors.toSet());
+        Set<Integer> responsiveIds = getResponsiveIds();
         for (var entry : partitions.entrySet()) {
             Set<Integer> running = new HashSet<>(entry.getValue().replicas());
             running.retainAll(responsiveIds);

@@ -44,6 +44,8 @@ final class ChainedTask implements TaskInput {
     /** A fragment runs one epoch while the next one is collected, and the window covers both. */
     private static final int EPOCHS_PER_WINDOW = 2;
 
+    private record SourceWatermark(long watermark, long idleLimit) {}
+
     private final StateClient client;
     private final List<? extends TaskListener> listeners;
     private final TaskFactory factory;
@@ -205,6 +207,11 @@ final class ChainedTask implements TaskInput {
         }
 
         @Override
+        public void receiveProposedWatermark(long watermark) {
+            callFragments(() -> fragments.get(0).receiveProposedWatermark(watermark));
+        }
+
+        @Override
         public void receiveBarrier(long epoch) {
             callFragments(() -> inputs.get(index).deliverEpoch(epoch, fragments.get(index + 1)));
         }
@@ -221,7 +228,7 @@ final class ChainedTask implements TaskInput {
         private final int index;
 
         /** The source watermark at each barrier of an epoch that has not drained. */
-        private final ArrayDeque<Long> sourceWatermarks = new ArrayDeque<>();
+        private final ArrayDeque<SourceWatermark> sourceWatermarks = new ArrayDeque<>();
 
         private final long outputDelayMillis;
         private long sentWatermark = Long.MIN_VALUE;
@@ -233,9 +240,13 @@ final class ChainedTask implements TaskInput {
 
         @Override
         public void emitOutput(
-                long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
+                long epoch,
+                List<ExchangeMessage.RecordChunk> chunks,
+                long watermark,
+                long idleLimit,
+                boolean closesEpoch) {
             if (index == 0 && closesEpoch) {
-                sourceWatermarks.addLast(watermark);
+                sourceWatermarks.addLast(new SourceWatermark(watermark, idleLimit));
                 fragments.get(0).receiveBarrier(epoch);
             }
         }
@@ -276,8 +287,11 @@ final class ChainedTask implements TaskInput {
         }
 
         private void sendEpoch(TaskCheckpoint drained) {
+            long idleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
             if (index == 0) {
-                sentWatermark = sourceWatermarks.removeFirst();
+                SourceWatermark source = sourceWatermarks.removeFirst();
+                sentWatermark = source.watermark();
+                idleLimit = source.idleLimit();
             } else if (drained.watermark() >= Timer.END_OF_INPUT_MILLIS) {
                 sentWatermark = drained.watermark();
             } else if (!inputs.get(0).isEnded()) {
@@ -286,7 +300,7 @@ final class ChainedTask implements TaskInput {
             }
             List<ExchangeMessage.RecordChunk> chunks = router.takeChunks(index + 1, drained.epoch());
             chunks.forEach(chunk -> credits.addCredit(index, -PendingBytes.countChunk(chunk)));
-            listeners.get(index).emitOutput(drained.epoch(), chunks, sentWatermark, true);
+            listeners.get(index).emitOutput(drained.epoch(), chunks, sentWatermark, idleLimit, true);
             credits.updateFragments(fragments);
         }
     }

@@ -12,7 +12,8 @@ import java.util.List;
  * and the workers at a receiver.
  *
  * <p>Invariant: nothing that an input sent after its barrier of the open epoch takes effect before all inputs have closed
- * that epoch. The output watermark is the minimum over the inputs' latest watermarks within the open epoch.
+ * that epoch. The output watermark is the minimum over the inputs' latest watermarks within the open epoch, and likewise the
+ * idle limit.
  */
 final class EpochAligner {
     /** Receives the merged stream. It must not call the aligner's {@link #addInput}. */
@@ -20,7 +21,7 @@ final class EpochAligner {
         default void handleChunks(int inputIndex, List<RecordChunk> chunks) {}
 
         /** Receives each change of the minimum, which decreases when an idle partition resumes. An epoch's final watermark precedes its barrier. */
-        void handleWatermark(long watermark);
+        void handleWatermark(long watermark, long idleLimit);
 
         void handleBarrier(long epoch);
     }
@@ -29,11 +30,13 @@ final class EpochAligner {
     private static final class HeldEpoch {
         final List<RecordChunk> chunks = new ArrayList<>();
         long watermark;
+        long idleLimit;
         boolean isClosed;
     }
 
     private final Listener listener;
     private final long[] watermarks;
+    private final long[] idleLimits;
 
     /** The epoch that each input has yet to close. */
     private final long[] inputEpochs;
@@ -41,14 +44,17 @@ final class EpochAligner {
     private final List<ArrayDeque<HeldEpoch>> heldEpochs = new ArrayList<>();
     private long openEpoch;
     private long outputWatermark = Long.MIN_VALUE;
+    private long outputIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
     private int closedInputCount;
 
     EpochAligner(int inputCount, long firstEpoch, Listener listener) {
         this.listener = listener;
         openEpoch = firstEpoch;
         watermarks = new long[inputCount];
+        idleLimits = new long[inputCount];
         inputEpochs = new long[inputCount];
         Arrays.fill(watermarks, Long.MIN_VALUE);
+        Arrays.fill(idleLimits, WatermarkEncoding.NO_IDLE_LIMIT);
         Arrays.fill(inputEpochs, firstEpoch);
         for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
             heldEpochs.add(new ArrayDeque<>());
@@ -68,7 +74,8 @@ final class EpochAligner {
         return inputIndex;
     }
 
-    void addInput(int inputIndex, long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
+    void addInput(
+            int inputIndex, long epoch, List<RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch) {
         if (epoch != inputEpochs[inputIndex]) {
             throw new IllegalStateException("inputIndex=%d sent epoch=%d, expected epoch=%d"
                     .formatted(inputIndex, epoch, inputEpochs[inputIndex]));
@@ -77,10 +84,10 @@ final class EpochAligner {
             inputEpochs[inputIndex]++;
         }
         if (epoch > openEpoch) {
-            holdInput(heldEpochs.get(inputIndex), chunks, watermark, closesEpoch);
+            holdInput(heldEpochs.get(inputIndex), chunks, watermark, idleLimit, closesEpoch);
             return;
         }
-        applyInput(inputIndex, chunks, watermark, closesEpoch);
+        applyInput(inputIndex, chunks, watermark, idleLimit, closesEpoch);
         advanceWatermark();
         if (closedInputCount == watermarks.length) {
             // This input has nothing held, so the next epoch cannot close in the same call.
@@ -89,21 +96,28 @@ final class EpochAligner {
     }
 
     private static void holdInput(
-            ArrayDeque<HeldEpoch> queue, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
+            ArrayDeque<HeldEpoch> queue,
+            List<RecordChunk> chunks,
+            long watermark,
+            long idleLimit,
+            boolean closesEpoch) {
         if (queue.isEmpty() || queue.getLast().isClosed) {
             queue.addLast(new HeldEpoch());
         }
         HeldEpoch heldEpoch = queue.getLast();
         heldEpoch.chunks.addAll(chunks);
         heldEpoch.watermark = watermark;
+        heldEpoch.idleLimit = idleLimit;
         heldEpoch.isClosed = closesEpoch;
     }
 
-    private void applyInput(int inputIndex, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
+    private void applyInput(
+            int inputIndex, List<RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch) {
         if (!chunks.isEmpty()) {
             listener.handleChunks(inputIndex, chunks);
         }
         watermarks[inputIndex] = watermark;
+        idleLimits[inputIndex] = idleLimit;
         if (closesEpoch) {
             closedInputCount++;
         }
@@ -111,12 +125,15 @@ final class EpochAligner {
 
     private void advanceWatermark() {
         long minimum = Long.MAX_VALUE;
-        for (long watermark : watermarks) {
-            minimum = WatermarkEncoding.combineWatermarks(minimum, watermark);
+        long idleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
+        for (int inputIndex = 0; inputIndex < watermarks.length; inputIndex++) {
+            minimum = WatermarkEncoding.combineWatermarks(minimum, watermarks[inputIndex]);
+            idleLimit = Math.min(idleLimit, idleLimits[inputIndex]);
         }
-        if (minimum != outputWatermark) {
+        if (minimum != outputWatermark || idleLimit != outputIdleLimit) {
             outputWatermark = minimum;
-            listener.handleWatermark(minimum);
+            outputIdleLimit = idleLimit;
+            listener.handleWatermark(minimum, idleLimit);
         }
     }
 
@@ -127,7 +144,7 @@ final class EpochAligner {
         for (int inputIndex = 0; inputIndex < watermarks.length; inputIndex++) {
             HeldEpoch heldEpoch = heldEpochs.get(inputIndex).pollFirst();
             if (heldEpoch != null) {
-                applyInput(inputIndex, heldEpoch.chunks, heldEpoch.watermark, heldEpoch.isClosed);
+                applyInput(inputIndex, heldEpoch.chunks, heldEpoch.watermark, heldEpoch.idleLimit, heldEpoch.isClosed);
             }
         }
         advanceWatermark();

@@ -4,6 +4,7 @@ import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputWindows;
 import io.keylane.engine.flow.OutputCredits;
 import io.keylane.engine.flow.PendingBytes;
+import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
@@ -57,6 +58,7 @@ public final class Exchange {
     private final EpochAligner sendAligner;
     private final EpochAligner receiveAligner;
     private long latestWatermark = Long.MIN_VALUE;
+    private long latestIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
 
     private EventLoop.@Nullable ScheduledAction flushTimer;
     private boolean isDueFlushScheduled;
@@ -108,8 +110,9 @@ public final class Exchange {
     }
 
     /** Accepts a local task's chunks, then its source watermark, then a barrier if {@code closesEpoch}. */
-    public void emitOutput(int localIndex, long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
-        sendAligner.addInput(localIndex, epoch, chunks, watermark, closesEpoch);
+    public void emitOutput(
+            int localIndex, long epoch, List<RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch) {
+        sendAligner.addInput(localIndex, epoch, chunks, watermark, idleLimit, closesEpoch);
     }
 
     /** Records that a local task has finished further {@link PendingBytes} from one worker. */
@@ -199,7 +202,13 @@ public final class Exchange {
             }
             credits.adjustCredits();
         }
-        receiveAligner.addInput(senderIndex, element.epoch(), List.of(), element.watermark(), element.closesEpoch());
+        receiveAligner.addInput(
+                senderIndex,
+                element.epoch(),
+                List.of(),
+                element.watermark(),
+                element.idleLimit(),
+                element.closesEpoch());
     }
 
     private InputWindows getWindow(int localIndex, int flowIndex) {
@@ -239,7 +248,7 @@ public final class Exchange {
 
     private void flushBuffer(PeerBuffer buffer, boolean closesEpoch) {
         if (!isClosed) {
-            buffer.flushElement(sendAligner.getOpenEpoch(), latestWatermark, closesEpoch);
+            buffer.flushElement(sendAligner.getOpenEpoch(), latestWatermark, latestIdleLimit, closesEpoch);
         }
     }
 
@@ -266,8 +275,9 @@ public final class Exchange {
         }
 
         @Override
-        public void handleWatermark(long watermark) {
+        public void handleWatermark(long watermark, long idleLimit) {
             latestWatermark = watermark;
+            latestIdleLimit = idleLimit;
             scheduleFlush();
         }
 
@@ -279,10 +289,20 @@ public final class Exchange {
     }
 
     private final class ReceiveListener implements EpochAligner.Listener {
+        private long deliveredWatermark = Long.MIN_VALUE;
+        private long proposedWatermark = Long.MIN_VALUE;
+
         @Override
-        public void handleWatermark(long watermark) {
-            if (watermark != NO_WATERMARK_INPUT) {
-                localTasks.forEach(task -> task.receiveWatermark(watermark));
+        public void handleWatermark(long watermark, long idleLimit) {
+            long permittedWatermark = WatermarkEncoding.applyIdleLimit(watermark, idleLimit);
+            if (watermark != NO_WATERMARK_INPUT && permittedWatermark != deliveredWatermark) {
+                deliveredWatermark = permittedWatermark;
+                localTasks.forEach(task -> task.receiveWatermark(permittedWatermark));
+            }
+            long proposal = WatermarkEncoding.decodeExpiryLimit(watermark);
+            if (proposal > Math.max(idleLimit, proposedWatermark)) {
+                proposedWatermark = proposal;
+                localTasks.forEach(task -> task.receiveProposedWatermark(proposal));
             }
         }
 

@@ -13,6 +13,9 @@ public interface ExchangeReceiver {
      */
     public void receiveWatermark(long watermark);
 
+    /** Delivers the watermark that the job would have without its idle partitions, if one of them does not permit it yet. */
+    void receiveProposedWatermark(long watermark);
+
     /** Delivers the aligned barrier of the next epoch, after all chunks of that epoch. */
     public void receiveBarrier(long epoch);
 

@@ -1,6 +1,7 @@
 package io.keylane.engine.exchange;
 
 import io.keylane.engine.flow.PendingBytes;
+import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class PeerBuffer {
     private List<RecordChunk> chunks = new ArrayList<>();
     private long serializedBytes;
     private long sentWatermark = Long.MIN_VALUE;
+    private long sentIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
     private boolean isDue;
 
     /** {@code grantSupplier} is called once per element. */
@@ -48,15 +50,16 @@ final class PeerBuffer {
     }
 
     /** Sends an element unless it would tell the peer nothing that it needs. */
-    void flushElement(long epoch, long watermark, boolean closesEpoch) {
-        if (chunks.isEmpty() && watermark == sentWatermark && !closesEpoch && !isDue) {
+    void flushElement(long epoch, long watermark, long idleLimit, boolean closesEpoch) {
+        if (chunks.isEmpty() && watermark == sentWatermark && idleLimit == sentIdleLimit && !closesEpoch && !isDue) {
             return;
         }
-        var element = new StreamElement(epoch, chunks, watermark, closesEpoch, grantSupplier.get());
+        var element = new StreamElement(epoch, chunks, watermark, closesEpoch, grantSupplier.get(), idleLimit);
         chunks = new ArrayList<>();
         serializedBytes = 0;
         Arrays.fill(pendingBytesByGrant, 0);
         sentWatermark = watermark;
+        sentIdleLimit = idleLimit;
         isDue = false;
         stream.accept(element);
     }

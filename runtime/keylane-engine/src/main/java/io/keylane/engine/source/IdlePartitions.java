@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the source partitions that have had no event time for their idle timeout, and are known to have no unread input. Its clock
+ * Finds the source partitions that have had no event time for their idle timeout, and whose source answers. Its clock
  * stops while the task refuses to read, and a pause of the process counts as at most one check interval.
  *
  * <p>Thread ownership: the task's loop.
@@ -28,7 +28,6 @@ public final class IdlePartitions {
         private final LongSupplier eventCount;
         private final LongSupplier responseCount;
         private final BooleanSupplier hasUnreadInput;
-        private final BooleanSupplier isCaughtUp;
         private final long timeoutNanos;
         private long checkedEventCount;
         private long activeNanos;
@@ -40,22 +39,17 @@ public final class IdlePartitions {
                 LongSupplier eventCount,
                 LongSupplier responseCount,
                 BooleanSupplier hasUnreadInput,
-                BooleanSupplier isCaughtUp,
                 long timeoutNanos) {
             this.hasUnreadInput = hasUnreadInput;
-            this.isCaughtUp = isCaughtUp;
             this.responseCount = responseCount;
             this.eventCount = eventCount;
             this.timeoutNanos = timeoutNanos;
             checkedEventCount = eventCount.getAsLong();
         }
 
-        /** Input ends the idleness at once, so the watermark that follows it never ignores its partition. Doubt suspends it. */
+        /** Input ends the idleness at once, so the watermark that follows it never ignores its partition. */
         boolean isIdle() {
-            return hasTimedOut
-                    && eventCount.getAsLong() == checkedEventCount
-                    && !hasUnreadInput.getAsBoolean()
-                    && isCaughtUp.getAsBoolean();
+            return hasTimedOut && eventCount.getAsLong() == checkedEventCount && !hasUnreadInput.getAsBoolean();
         }
 
         /** Returns whether the source has answered since the timeout, so that the silence is not an outage. */
@@ -84,12 +78,8 @@ public final class IdlePartitions {
     }
 
     Activity addPartition(
-            LongSupplier eventCount,
-            LongSupplier responseCount,
-            BooleanSupplier hasUnreadInput,
-            BooleanSupplier isCaughtUp,
-            Duration timeout) {
-        Activity activity = new Activity(eventCount, responseCount, hasUnreadInput, isCaughtUp, timeout.toNanos());
+            LongSupplier eventCount, LongSupplier responseCount, BooleanSupplier hasUnreadInput, Duration timeout) {
+        Activity activity = new Activity(eventCount, responseCount, hasUnreadInput, timeout.toNanos());
         partitions.add(activity);
         intervalNanos = Math.min(intervalNanos, Math.min(MAX_INTERVAL_NANOS, timeout.toNanos() / CHECKS_PER_TIMEOUT));
         return activity;

@@ -45,6 +45,7 @@ public final class SourceDriver {
     private int nextInputIndex;
     private long recordCount;
     private long maxLeadMillis;
+    private long proposedWatermark = Long.MIN_VALUE;
 
     /** The latest event time that advanced the watermark when the clock was last read. */
     private long maxEventTimeMillis = Long.MIN_VALUE;
@@ -171,6 +172,22 @@ public final class SourceDriver {
             }
         }
         return watermark;
+    }
+
+    /** See {@link IdleLimit}. */
+    public void proposeWatermark(long watermark) {
+        proposedWatermark = Math.max(proposedWatermark, watermark);
+    }
+
+    /** Returns the lowest {@link IdleLimit} of the task's partitions. */
+    public long advanceIdleLimit() {
+        long limit = WatermarkEncoding.NO_IDLE_LIMIT;
+        for (SourceInput input : inputs) {
+            for (SourcePartition state : input.partitions.values()) {
+                limit = Math.min(limit, state.advanceIdleLimit(input.getReader(), proposedWatermark));
+            }
+        }
+        return limit;
     }
 
     /** Records the positions at the end of the current epoch. */

@@ -128,9 +128,6 @@ final class SourceInput implements SourceOutput<Object> {
                 () -> state.eventCount,
                 () -> state.hasEnded ? -1 : getReader().getResponseCount(partition),
                 () -> !state.hasEnded && getReader().hasUnreadInput(partition),
-                () -> state.hasEnded
-                        || (getReader().isEndOffsetCurrent(partition)
-                                && getReader().getEndOffset(partition) <= state.offset),
                 idleTimeout);
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.engine.source;
 
+import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.protocol.SkippedRecord;
@@ -33,6 +34,8 @@ final class SourcePartition {
 
     /** Null without an idle timeout. */
     IdlePartitions.@Nullable Activity activity;
+
+    private final IdleLimit idleLimit = new IdleLimit();
 
     SourcePartition(SourcePosition start, int encodedPartition, List<SkippedRecord> skippedRecords) {
         this.start = start;
@@ -76,7 +79,21 @@ final class SourcePartition {
         if (hasEnded) {
             return WatermarkEncoding.encodeEnded(watermark);
         }
-        boolean isIdle = activity != null && !isWatermarkHeld && activity.isIdle();
-        return isIdle ? WatermarkEncoding.encodeIdle(watermark) : watermark;
+        return isIdle() ? WatermarkEncoding.encodeIdle(watermark) : watermark;
+    }
+
+    /** Returns the highest watermark of the job that this partition permits, whether it is idle or not. */
+    long advanceIdleLimit(SourceReader<?> reader, long proposedWatermark) {
+        if (activity == null || hasEnded) {
+            return WatermarkEncoding.NO_IDLE_LIMIT;
+        }
+        if (proposedWatermark > watermark && isIdle()) {
+            idleLimit.advanceLimit(reader, start.partition(), offset, proposedWatermark);
+        }
+        return Math.max(watermark, idleLimit.getLimit());
+    }
+
+    private boolean isIdle() {
+        return activity != null && !isWatermarkHeld && activity.isIdle();
     }
 }

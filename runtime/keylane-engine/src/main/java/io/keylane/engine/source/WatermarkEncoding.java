@@ -11,6 +11,9 @@ import io.keylane.api.function.Timer;
  * <p>Watermarks saturate 18 million years from 1970.
  */
 public final class WatermarkEncoding {
+    /** The {@link IdleLimit} of an input without a partition that can be idle. */
+    public static final long NO_IDLE_LIMIT = Long.MAX_VALUE;
+
     static final long MAX_MAGNITUDE = 1L << 59;
 
     // The encodings of a watermark of 0.
@@ -45,6 +48,11 @@ public final class WatermarkEncoding {
         }
         long endedWatermark = decodeExpiryLimit(maximum);
         return endedWatermark == Long.MIN_VALUE ? minimum : Math.min(minimum, encodeIdle(endedWatermark));
+    }
+
+    /** Returns the combined {@code minimum}, or the active watermark {@code idleLimit} if that is earlier. */
+    public static long applyIdleLimit(long minimum, long idleLimit) {
+        return decodeExpiryLimit(minimum) > idleLimit ? idleLimit : minimum;
     }
 
     /** Returns the job's watermark, given the combined {@code minimum} of the encodings of all partitions. */

@@ -4,6 +4,7 @@ import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
+import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,6 +42,7 @@ final class SourcePolling {
     private long nextPollNanos;
 
     private long emittedWatermark = Long.MIN_VALUE;
+    private long emittedIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
 
     /** {@code sourceFragment} is null unless the task is the first fragment of a chained job. */
     SourcePolling(
@@ -106,11 +108,16 @@ final class SourcePolling {
             closedEpochRoutedBytes = sourceFragment.getRoutedBytes();
         }
         long watermark = sources.getWatermark();
-        if (closesEpoch || router.getBufferedBytes() > 0 || watermark != emittedWatermark) {
+        long idleLimit = sources.advanceIdleLimit();
+        if (closesEpoch
+                || router.getBufferedBytes() > 0
+                || watermark != emittedWatermark
+                || idleLimit != emittedIdleLimit) {
             long epoch = sources.getEpoch().getNumber();
             emittedWatermark = watermark;
+            emittedIdleLimit = idleLimit;
             creditBytesByFlow[flowIndex] -= router.getBufferedBytes();
-            listener.emitOutput(epoch, router.takeChunks(epoch, flowIndex), watermark, closesEpoch);
+            listener.emitOutput(epoch, router.takeChunks(epoch, flowIndex), watermark, idleLimit, closesEpoch);
         }
     }
 

@@ -78,6 +78,12 @@ public final class Task implements TaskInput, ExchangeReceiver {
     }
 
     @Override
+    public void receiveProposedWatermark(long watermark) {
+        parts.sources.proposeWatermark(watermark);
+        scheduleRound();
+    }
+
+    @Override
     public void receiveBarrier(long epoch) {
         parts.drainBudget.recordAlignment(parts.loop.getNanos());
         parts.inputs.addBarrier(() -> applyBarrier(epoch));

@@ -13,8 +13,10 @@ public interface TaskListener {
      *
      * @param watermark the minimum of the encoded watermarks of the task's partitions, or {@link
      *     Exchange#NO_WATERMARK_INPUT}
+     * @param idleLimit the highest watermark of the job that the task's partitions with an idle timeout permit
      */
-    void emitOutput(long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch);
+    void emitOutput(
+            long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch);
 
     /** Reports that the task has finished {@code byteCount} further {@link PendingBytes} of one flow from one worker. */
     void returnInputCredit(int flowIndex, int senderIndex, long byteCount);

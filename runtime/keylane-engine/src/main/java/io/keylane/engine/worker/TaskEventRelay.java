@@ -28,12 +28,14 @@ final class TaskEventRelay implements TaskListener {
     }
 
     @Override
-    public void emitOutput(long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
+    public void emitOutput(
+            long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch) {
         if (closesEpoch && exchangeIndex == 0) {
             attempt.getPhases().recordStep(PhaseRecorder.Step.BARRIER_EMITTED, epoch);
         }
         List<ExchangeMessage.RecordChunk> ownedChunks = List.copyOf(chunks);
-        executeUnlessClosed(() -> getExchange().emitOutput(localIndex, epoch, ownedChunks, watermark, closesEpoch));
+        executeUnlessClosed(
+                () -> getExchange().emitOutput(localIndex, epoch, ownedChunks, watermark, idleLimit, closesEpoch));
     }
 
     @Override

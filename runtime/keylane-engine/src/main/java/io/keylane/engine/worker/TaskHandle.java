@@ -59,6 +59,11 @@ final class TaskHandle {
             }
 
             @Override
+            public void receiveProposedWatermark(long watermark) {
+                callTask(target -> target.getReceiver(exchangeIndex).receiveProposedWatermark(watermark), false);
+            }
+
+            @Override
             public void receiveBarrier(long epoch) {
                 callTask(
                         target -> {

@@ -8,6 +8,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputWindows;
 import io.keylane.engine.flow.PendingBytes;
+import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.engine.worker.TestAssignments;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
@@ -85,6 +86,20 @@ class ExchangeTest {
         cluster.runFor(SETTLE_TIME);
 
         assertThat(tasks).allMatch(task -> task.watermark == 7);
+    }
+
+    @Test
+    void proposesWatermarkUntilIdleLimitOfOtherWorkerPermitsIt() {
+        startWorkers(2, 2, 1000);
+        tasks.get(3).idleLimit = 5;
+        tasks.forEach(task -> task.emitWatermark(task.taskIndex == 0 ? 20 : NO_WATERMARK_INPUT, false));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(tasks).allMatch(task -> task.watermark == 5 && task.proposedWatermark == 20);
+
+        tasks.get(3).idleLimit = 20;
+        tasks.get(3).emitWatermark(NO_WATERMARK_INPUT, false);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(tasks).allMatch(task -> task.watermark == 20);
     }
 
     @Test
@@ -260,6 +275,8 @@ class ExchangeTest {
         long eventTime;
         long alignedEpoch;
         long watermark = Long.MIN_VALUE;
+        long idleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
+        long proposedWatermark = Long.MIN_VALUE;
 
         FakeTask(int taskIndex, int localIndex, int taskCount, long creditBytes) {
             this.taskIndex = taskIndex;
@@ -290,7 +307,7 @@ class ExchangeTest {
             receiver.expectedChunks.get(taskIndex).addLast(new SentChunk(epoch, eventTime));
             creditBytes -= CHUNK_BYTES;
             var chunk = new RecordChunk(receiver.taskIndex, epoch, records.toByteArray(), 1, 0);
-            exchange.emitOutput(localIndex, epoch, List.of(chunk), eventTime, false);
+            exchange.emitOutput(localIndex, epoch, List.of(chunk), eventTime, idleLimit, false);
         }
 
         void emitWatermark(long newEventTime, boolean closesEpoch) {
@@ -298,7 +315,8 @@ class ExchangeTest {
             if (closesEpoch) {
                 barrierWatermarks.add(eventTime);
             }
-            exchange.emitOutput(localIndex, closesEpoch ? epoch++ : epoch, List.of(), eventTime, closesEpoch);
+            exchange.emitOutput(
+                    localIndex, closesEpoch ? epoch++ : epoch, List.of(), eventTime, idleLimit, closesEpoch);
         }
 
         void closeEpochs(long lastEpoch) {
@@ -332,6 +350,11 @@ class ExchangeTest {
         public void receiveWatermark(long newWatermark) {
             assertThat(newWatermark).isGreaterThan(watermark).isLessThanOrEqualTo(computeMaxWatermark());
             watermark = newWatermark;
+        }
+
+        @Override
+        public void receiveProposedWatermark(long newWatermark) {
+            proposedWatermark = newWatermark;
         }
 
         @Override

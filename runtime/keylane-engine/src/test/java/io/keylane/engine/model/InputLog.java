@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -147,11 +148,16 @@ public final class InputLog<T> implements Source<T> {
         areEndOffsetsCurrent = areCurrent;
     }
 
-    /** Hides later records and partitions from readers, whose last response still counts as current. */
+    /** Hides later records and partitions from readers, which get no further response. */
     public void freezeResponses() {
         frozenEndOffsets = IntStream.range(0, partitions.size())
                 .mapToLong(this::getEndOffset)
                 .toArray();
+    }
+
+    public void resumeResponses() {
+        frozenEndOffsets = new long[0];
+        wakeReaders();
     }
 
     private final class Reader implements SourceReader<T> {
@@ -160,6 +166,7 @@ public final class InputLog<T> implements Source<T> {
         private final Runnable wakeUp;
         private final boolean isCounted;
         private int firstIndex;
+        private int reportedCount;
 
         Reader(List<PartitionOffset> startOffsets, Runnable wakeUp, boolean isCounted) {
             this.isCounted = isCounted;
@@ -171,8 +178,10 @@ public final class InputLog<T> implements Source<T> {
         }
 
         @Override
-        public boolean isEndOffsetCurrent(int partition) {
-            return areEndOffsetsCurrent;
+        public LongSupplier requestEndOffset(int partition) {
+            return () -> areEndOffsetsCurrent && frozenEndOffsets.length == 0 && reportedCount == partitions.size()
+                    ? getEndOffset(partition)
+                    : Long.MAX_VALUE;
         }
 
         @Override
@@ -184,7 +193,8 @@ public final class InputLog<T> implements Source<T> {
         public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
             int recordCount = 0;
             firstIndex++;
-            output.reportPartitionCount(frozenEndOffsets.length > 0 ? frozenEndOffsets.length : partitions.size());
+            reportedCount = frozenEndOffsets.length > 0 ? frozenEndOffsets.length : partitions.size();
+            output.reportPartitionCount(reportedCount);
             for (int step = 0; step < offsets.length; step++) {
                 int index = (firstIndex + step) % offsets.length;
                 int partition = partitionIndexes[index];

@@ -1,7 +1,6 @@
 package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.JobGraph;
 import io.keylane.engine.model.InputLog;
@@ -101,7 +100,6 @@ class IdleSourceTest {
         assertThat(getWatermark()).isEqualTo(112);
     }
 
-    /** Expected to fail: a reader learns of a record or a partition only with its next response. */
     @ParameterizedTest(name = "isPartitionAdded={0}")
     @ValueSource(booleans = {false, true})
     void holdsWatermarkForRecordAfterLastResponseOfIdleSource(boolean isPartitionAdded) {
@@ -129,8 +127,22 @@ class IdleSourceTest {
         input.appendRecord(0, new Event("key", 120, ""));
         twoSources.simulation.runFor(Duration.ofMillis(250));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(twoSources.getExpiryWatermark(0)).isLessThan(110));
+        assertThat(twoSources.getExpiryWatermark(0)).isEqualTo(99);
+
+        idleInput.resumeResponses();
+        twoSources.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(twoSources.getExpiryWatermark(0)).isEqualTo(isPartitionAdded ? 99 : 109);
+    }
+
+    @Test
+    void holdsWatermarkForUnreadRecordOfPartitionThatIsAlreadyIdle() {
+        cluster.startAttempt(1);
+        sendEachSecond(0, 101, 111);
+        input.withholdPartition(1);
+        sendEachSecond(1, 112, 112);
+        sendEachSecond(0, 120, 121);
+
+        assertThat(getWatermark()).isEqualTo(110);
     }
 
     @Test

@@ -87,7 +87,8 @@ final class TaskHost {
         }
 
         @Override
-        public void emitOutput(long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
+        public void emitOutput(
+                long epoch, List<RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch) {
             for (RecordChunk chunk : chunks) {
                 TaskHost receiver = cluster.getHosts().get(chunk.task());
                 receiver.exchangeEnds.get(index).inputChannels.get(taskIndex).send(() -> receiver.task
@@ -98,7 +99,7 @@ final class TaskHost {
                 receiver.exchangeEnds.get(index).inputChannels.get(taskIndex).send(() -> receiver.exchangeEnds
                         .get(index)
                         .aligner
-                        .receiveProgress(taskIndex, watermark, closesEpoch));
+                        .receiveProgress(taskIndex, watermark, idleLimit, closesEpoch));
             }
         }
 

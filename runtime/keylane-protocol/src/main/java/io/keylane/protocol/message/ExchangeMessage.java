@@ -23,8 +23,10 @@ public sealed interface ExchangeMessage extends Message {
      *
      * @param grants for each flow, and within it each task of the sender, the pending bytes in this attempt above which the
      *     receiver must pause its sources
+     * @param idleLimit the highest watermark that the sender's partitions with an idle timeout permit
      */
-    record StreamElement(long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch, long[] grants) {}
+    record StreamElement(
+            long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch, long[] grants, long idleLimit) {}
 
     /**
      * Carries the element with index {@code sequenceNumber}, counted from 0.

@@ -1,0 +1,89 @@
+package io.keylane.kafka.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers each {@link EndOffsetRequest} from calls that begin after it. The offsets are confirmed, and include open transactions and
+ * records that only a leader has acknowledged.
+ *
+ * <p>Thread ownership: the consumer's thread. No method blocks.
+ */
+final class EndOffsetRequests {
+    private static final long MIN_INTERVAL_MILLIS = 50;
+
+    private final BrokerClient client;
+    private final String topic;
+    private final GrowthMonitor growthMonitor;
+    private final List<EndOffsetRequest> waitingRequests = new ArrayList<>();
+    private final List<EndOffsetRequest> queriedRequests = new ArrayList<>();
+    private @Nullable OffsetQuery query;
+    private long nextQueryMillis = Long.MIN_VALUE;
+
+    EndOffsetRequests(BrokerClient client, String topic, GrowthMonitor growthMonitor) {
+        this.client = client;
+        this.topic = topic;
+        this.growthMonitor = growthMonitor;
+    }
+
+    void addRequest(EndOffsetRequest request) {
+        waitingRequests.add(request);
+    }
+
+    void removeTarget(FetchTarget target) {
+        waitingRequests.removeIf(request -> request.target.equals(target));
+        queriedRequests.removeIf(request -> request.target.equals(target));
+    }
+
+    /** Reads responses and starts calls, at least {@code minIntervalMillis} apart. Returns the time until it must be called again without a response. */
+    long pollRequests(long nowMillis, long minIntervalMillis) {
+        OffsetQuery running = query;
+        if (running != null && running.pollCompletion()) {
+            query = null;
+            completeRequests(running.getOffsets(), nowMillis);
+        }
+        if (query != null || waitingRequests.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowMillis < nextQueryMillis) {
+            return nextQueryMillis - nowMillis;
+        }
+        nextQueryMillis = nowMillis + Math.max(MIN_INTERVAL_MILLIS, minIntervalMillis);
+        queriedRequests.addAll(waitingRequests);
+        waitingRequests.clear();
+        query = new OffsetQuery(
+                        client,
+                        client.getView(),
+                        queriedRequests.stream().map(this::getPartition).toList(),
+                        OffsetQuery.Target.LOG_END,
+                        BrokerClient::toSecondConnection)
+                .requireConfirmation(name -> 1);
+        return Long.MAX_VALUE;
+    }
+
+    private void completeRequests(Map<TopicPartition, Long> endOffsets, long nowMillis) {
+        for (EndOffsetRequest request : queriedRequests) {
+            Long endOffset = endOffsets.get(getPartition(request));
+            if (endOffset == null) {
+                waitingRequests.add(request);
+            } else {
+                request.endOffset = endOffset;
+                growthMonitor.requestCheck(
+                        partitionCount -> {
+                            request.target.observePartitionCount(partitionCount);
+                            request.partitionCount = partitionCount;
+                        },
+                        request.target);
+            }
+        }
+        queriedRequests.clear();
+        growthMonitor.pollCheck(nowMillis);
+    }
+
+    private TopicPartition getPartition(EndOffsetRequest request) {
+        return new TopicPartition(topic, request.partition);
+    }
+}
