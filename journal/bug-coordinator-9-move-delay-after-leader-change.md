@@ -6,11 +6,10 @@
 
 **Cause.** A new leader takes all nodes that have not reported for one zone that is down, also those without replicas, and in clusters without zones.
 
-**Fix.** Only holders of replicas count, and only if some node has a zone.
+**Fix.** The leader records each storage node's zone in the log, so a later one knows it without a report. For a node that has been down since an earlier release, only holders of replicas count, and only if some node has a zone.
 
-**Test.** `ShardMoveTest.countsEmptyDeadNodeAsNoZoneAfterLeaderChange`.
+**First attempt.** That last rule alone left two holders of different zones waiting the longer delay.
 
-**Cost.** None.
+**Test.** `ShardMoveTest.movesOffNodesOfTwoZonesAfterLeaderChange` and `countsEmptyDeadNodeAsNoZoneAfterLeaderChange`.
 
-**Left.** With zones, two holders of different zones that are both down across a leader change still wait the longer delay. Storing each node's zone would end that.
-`ShardMoveTest.failsToMoveOffNodesOfTwoZonesAfterLeaderChange` is expected to fail.
+**Cost.** A new kind of Raft entry, once per node and zone, and a new field of the snapshot.

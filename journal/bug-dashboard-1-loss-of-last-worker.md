@@ -6,6 +6,11 @@
 
 **Cause.** The incident is part of the command that starts the next attempt.
 
-**Open.** No fix has been tried. The readmission delay is computed from that incident, so it cannot simply be recorded twice.
+**Fix.** When no worker is left, the leader records each loss with a command of its own. The next attempt takes a recorded loss as it is, so the loss is listed once and does not count as a repeated failure
+for the readmission delay. If the same processes return, as after a pause of all workers, the attempt continues, and its next output marks them as returned.
 
-**Test.** `LostNodeStatusScenarioTest.failsToListLossOfLastWorker` is expected to fail.
+**Rejected.** Deriving the incident in the status without storing it: a new leader would not know its time.
+
+**Test.** `LostNodeStatusScenarioTest.listsLossOfLastWorkersOnceAndAtItsTime` and `listsLaterLossOfWorkerThatWasOnlyPausedWithAllOthers`.
+
+**Cost.** One Raft entry per worker during such an outage. A pause of all workers beyond the failure timeout is now listed as their loss.

@@ -6,6 +6,19 @@
 
 **Cause.** A new leader gives each node a full timeout, and the status has no value for "unknown".
 
-**Open.** No fix has been tried.
+**Fix.**
 
-**Test.** `LostNodeStatusScenarioTest.failsToShowDeadNodeDirectlyAfterLeaderChange` is expected to fail.
+| Presumed | Now |
+|---|---|
+| A node is alive until its first timeout under a new leader | `is_alive` needs a report to this leader. Until the report or the timeout, `is_unknown` is true, and the diagnosis is not "Healthy". Commands that must not overlook a worker count an unknown one as alive. |
+| "No new input" and a lag of 0 without statistics, or during a connector's outage | "Rate unknown", and no lag |
+| A partition holds back the watermark after a storage outage | Only time with checkpoints counts towards the 30 s |
+| A restarted worker "is lost" while it waits for the others | It "has restarted" |
+| A leader change dates a Kafka outage anew, and any checkpoint ends an incident's gap | The outage is dated from the replicated time of the last output, and only new visible output ends a gap |
+| The page shows old data undimmed for 9 s, and incidents in the order of recording | It dims after 3 s, and sorts by time |
+
+**Rejected.** Refusing `/status` until the leader knows all nodes: a cluster whose leadership circulates would have no status at all.
+
+**Test.** `LostNodeStatusScenarioTest.showsNodesAsUnknownUntilNewLeaderHasHeardFromThem` and `keepsTimeAndGapOfConnectorOutageAcrossLeaderChange`, and three cases of `WorkerStatusTest`. The page's script has no automated test.
+
+**Cost.** The status has a new field and a new cause.

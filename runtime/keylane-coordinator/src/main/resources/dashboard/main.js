@@ -4,6 +4,7 @@ import { createGraph } from "./graph.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
+const MAX_DATA_AGE_MILLIS = 3000;
 const MAX_INCIDENT_COUNT = 20;
 const TOKEN_KEY = "keylane-token";
 
@@ -11,6 +12,14 @@ const getElement = (id) => document.getElementById(id);
 
 /** The time of the data on the page, or null. */
 let dataEpochMillis = null;
+
+/** Returns `aliveText` for a node that has reported recently. */
+function describeLiveness(node, aliveText) {
+  if (node.is_alive) {
+    return aliveText;
+  }
+  return node.is_unknown ? "unknown" : "unreachable";
+}
 
 function showDiagnosis(text) {
   getElement("diagnosis").replaceChildren(createSentence(text));
@@ -101,7 +110,10 @@ function renderJobTables({ status, checkpoints }) {
   );
   renderTable(
     "incidents",
-    status.incidents.slice(-MAX_INCIDENT_COUNT).reverse(),
+    status.incidents
+      .toSorted((first, second) => first.epoch_millis - second.epoch_millis)
+      .slice(-MAX_INCIDENT_COUNT)
+      .reverse(),
     {
       Time: (incident) => new Date(incident.epoch_millis).toLocaleString("en-GB"),
       Node: (incident) => incident.node,
@@ -119,7 +131,7 @@ function renderNodeTables(status) {
     {
       Node: (node) => node.name,
       Role: (node) => (node.name === status.leader ? "leader" : "follower"),
-      Health: (node) => (node.is_alive ? "alive" : "unreachable"),
+      Health: (node) => describeLiveness(node, "alive"),
       "Cut off from": (node) => createSentence(node.unreachable_nodes.join(", ")),
     },
     (node) => !node.is_alive || node.unreachable_nodes.length > 0,
@@ -130,7 +142,7 @@ function renderNodeTables(status) {
     {
       Node: (worker) => worker.name,
       Tasks: (worker) => worker.task_count,
-      "Waits for": (worker) => createSentence(worker.is_alive ? worker.wait_reason : "unreachable"),
+      "Waits for": (worker) => createSentence(describeLiveness(worker, worker.wait_reason)),
       Acknowledged: (worker) => worker.acknowledged_epoch,
       Published: (worker) => worker.published_epoch,
     },
@@ -141,7 +153,7 @@ function renderNodeTables(status) {
     status.storage_nodes,
     {
       Node: (node) => node.name,
-      Health: (node) => createSentence(node.is_alive ? node.disk_failure || "alive" : "unreachable"),
+      Health: (node) => createSentence(describeLiveness(node, node.disk_failure || "alive")),
       Zone: (node) => node.zone,
       Shards: (node) => node.shard_count,
       Lagging: (node) => node.lagging_shard_count,
@@ -182,6 +194,10 @@ function markStale(error) {
 }
 
 async function refreshPeriodically() {
+  const staleTimer = setTimeout(
+    () => markStale(new DOMException("", "TimeoutError")),
+    MAX_DATA_AGE_MILLIS - REFRESH_INTERVAL_MILLIS,
+  );
   try {
     await refreshPage();
     dataEpochMillis = Date.now();
@@ -189,6 +205,7 @@ async function refreshPeriodically() {
   } catch (error) {
     markStale(error);
   }
+  clearTimeout(staleTimer);
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MILLIS);
 }
 

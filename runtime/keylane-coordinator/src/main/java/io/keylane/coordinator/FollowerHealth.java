@@ -38,7 +38,8 @@ final class FollowerHealth {
         boolean isAlive = tick - follower.reportTick() <= TIMEOUT_TICKS;
         return new CoordinatorStatus(
                 name,
-                isAlive,
+                isAlive && followers.containsKey(name),
+                isAlive && !followers.containsKey(name),
                 follower.cutTicksByNode().entrySet().stream()
                         .filter(cut -> isAlive && follower.reportTick() - cut.getValue() > TIMEOUT_TICKS)
                         .map(Map.Entry::getKey)

@@ -101,7 +101,7 @@ final class LeadershipMonitor {
     List<CoordinatorStatus> listCoordinators() {
         return Stream.concat(
                         Stream.of(
-                                new CoordinatorStatus(environment.getEndpoint().name(), true, List.of())),
+                                new CoordinatorStatus(environment.getEndpoint().name(), true, false, List.of())),
                         log.getPeerNames().stream().map(name -> followerHealth.describeFollower(name, tick)))
                 .sorted(Comparator.comparing(CoordinatorStatus::name))
                 .toList();

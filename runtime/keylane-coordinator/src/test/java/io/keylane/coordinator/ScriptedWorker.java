@@ -57,6 +57,7 @@ final class ScriptedWorker implements MessageHandler {
     boolean hasOutput = true;
     boolean acceptsPlacements = true;
     boolean needsCheckpoint;
+    long maxWatermark = Long.MAX_VALUE;
     Failure failure;
     WorkerPhase phase = WorkerPhase.READY;
 
@@ -212,18 +213,19 @@ final class ScriptedWorker implements MessageHandler {
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {
+        long watermark = Math.min(epoch, maxWatermark);
         int[] tasks = findTasks(assignment);
         List<SourcePosition> positions = assignment.partitions().stream()
                 .filter(partition -> Arrays.stream(tasks).anyMatch(task -> task == partition.task()))
                 .map(AssignedPartition::position)
                 .map(start -> new SourcePosition(
-                        start.source(), start.partition(), start.identity(), 10 * epoch + start.partition(), epoch))
+                        start.source(), start.partition(), start.identity(), 10 * epoch + start.partition(), watermark))
                 .toList();
         return new EpochAcknowledgment(
                 epoch,
                 placementVersion,
                 positions,
-                Arrays.stream(tasks).mapToLong(task -> 1000 * epoch + task).toArray(),
+                Arrays.stream(tasks).mapToLong(task -> 1000 * watermark + task).toArray(),
                 EpochSummary.EMPTY);
     }
 }

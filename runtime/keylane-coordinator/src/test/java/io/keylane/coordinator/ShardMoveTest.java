@@ -1,10 +1,10 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.state.ClusterState;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
 import java.time.Duration;
@@ -82,21 +82,25 @@ final class ShardMoveTest {
         assertMovedOff(3, 4);
     }
 
-    /** Expected to fail: a new leader takes all holders of replicas that have not reported for one zone. */
-    @Test
-    void failsToMoveOffNodesOfTwoZonesAfterLeaderChange() {
+    @ParameterizedTest(name = "restartsCoordinators={0}")
+    @ValueSource(booleans = {false, true})
+    void movesOffNodesOfTwoZonesAfterLeaderChange(boolean restartsCoordinators) {
         IntStream.range(0, 5).forEach(node -> cluster.storageNodes.get(node).zone = "zone-" + node);
         cluster.runForMillis(10_000);
         int version = cluster.getJob().placement().version();
 
         cluster.crashNode("storage-3");
         cluster.crashNode("storage-4");
+        if (restartsCoordinators) {
+            ScriptedCluster.COORDINATOR_NAMES.forEach(cluster::startCoordinator);
+        }
         cluster.log.changeLeader();
         cluster.runForMillis(50_000);
 
-        int laterVersion = cluster.getJob().placement().version();
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(laterVersion).isGreaterThan(version));
+        assertThat(cluster.getJob().placement().version()).isGreaterThan(version);
+        assertThat(ClusterState.fromBytes(cluster.log.getCommittedState().toBytes())
+                        .findZone("storage-3"))
+                .isEqualTo("zone-3");
     }
 
     @Test

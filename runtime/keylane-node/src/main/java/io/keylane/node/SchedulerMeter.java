@@ -19,6 +19,7 @@ final class SchedulerMeter implements ProcessorMeter {
 
     private record ThreadTimes(long cpuNanos, long waitNanos) {}
 
+    private final StealMeter stealMeter = new StealMeter(Path.of("/proc/stat"));
     private Map<String, ThreadTimes> timesByThread = Map.of();
 
     @Override
@@ -37,7 +38,8 @@ final class SchedulerMeter implements ProcessorMeter {
             }
         }
         timesByThread = newTimes;
-        return new Usage(cpuNanos, waitNanos, Runtime.getRuntime().availableProcessors());
+        return new Usage(
+                cpuNanos, waitNanos, Runtime.getRuntime().availableProcessors(), stealMeter.takeStolenFraction());
     }
 
     @Override

@@ -20,6 +20,18 @@ public record Measurements(
         double busyFraction) {
     public static final Measurements NONE = new Measurements(0, -1, 0, 0, 0, 0, 0, 0);
 
+    public Measurements withUnknownLag() {
+        return new Measurements(
+                recordsPerSecond,
+                -1,
+                readLatencyMillis,
+                readsInFlight,
+                callsInFlight,
+                pendingRecordCount,
+                blockedRecordCount,
+                busyFraction);
+    }
+
     public Measurements combineWith(Measurements other) {
         return new Measurements(
                 recordsPerSecond + other.recordsPerSecond,

@@ -76,7 +76,10 @@ class BadInputIT extends FraudClusterFixture {
         for (LocalNode node : cluster.readManifest().findNodes(Role.STORAGE)) {
             Keylane.sendSignal("STOP", node.pid());
         }
-        assertThat(stopCluster("--timeout", "2").errors()).contains("without a last checkpoint");
+        Keylane.runCommand("cluster", "stop", getTarget(), "--timeout", "2")
+                .requireFailure("without a last checkpoint");
+        requireNoProcesses();
+        assertThat(stopCluster().errors()).contains("0 coordinator nodes were running");
         Keylane.runCommand("status", getTarget()).requireFailure("not running");
 
         var foreignData = Files.move(directory.resolve("storage-0"), directory.resolveSibling("foreign"));

@@ -1,13 +1,16 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
+import io.keylane.coordinator.admin.Finding;
+import io.keylane.coordinator.admin.Finding.Cause;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.simulation.cluster.Host;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,29 +46,93 @@ class LostNodeStatusScenarioTest extends Scenario {
         assertThat(getStatus().busiestTasks()).isEmpty();
     }
 
-    /** Expected to fail: the loss of a worker is recorded with the next attempt, which needs another worker. */
     @Test
-    void failsToListLossOfLastWorker() {
+    void listsLossOfLastWorkersOnceAndAtItsTime() {
         cluster.getWorkers().forEach(Host::kill);
         runWithInput(Duration.ofSeconds(5));
+        List<Incident> losses = listWorkerLosses();
+        assertThat(losses)
+                .hasSameSizeAs(cluster.getWorkers())
+                .allMatch(loss -> loss.outputGapMillis() == Incident.UNFINISHED_GAP);
 
-        StatusResponse status = getStatus();
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(status.incidents())
-                .extracting(Incident::cause)
-                .contains(Incident.Cause.WORKER_LOST));
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(20));
+        cluster.startHosts();
+        runWithInput(Duration.ofSeconds(10));
+
+        assertThat(listWorkerLosses())
+                .allMatch(loss -> loss.outputGapMillis() > 25_000)
+                .extracting(Incident::epochMillis)
+                .isEqualTo(losses.stream().map(Incident::epochMillis).toList());
+        assertThat(getStatus().diagnosis()).startsWith("Healthy");
     }
 
-    /** Expected to fail: a new leader presumes that a node is alive until its timeout. */
     @Test
-    void failsToShowDeadNodeDirectlyAfterLeaderChange() {
+    void listsLaterLossOfWorkerThatWasOnlyPausedWithAllOthers() {
+        cluster.getWorkers().forEach(worker -> worker.setPaused(true));
+        runWithInput(Duration.ofSeconds(5));
+        cluster.getWorkers().forEach(worker -> worker.setPaused(false));
+        runWithInput(Duration.ofSeconds(30));
+        int lossCount = listWorkerLosses().size();
+
+        getWorker(0).kill();
+        runWithInput(Duration.ofSeconds(5));
+
+        assertThat(listWorkerLosses()).hasSize(lossCount + 1);
+    }
+
+    @Test
+    void showsNodesAsUnknownUntilNewLeaderHasHeardFromThem() {
         cluster.getStorageNodes().get(0).losePower();
         runWithInput(Duration.ofSeconds(5));
-        cluster.getLog().changeLeader();
+        String leaderName = getStatus().leader();
+        getWorker(1).losePower();
+        cluster.getCoordinators().stream()
+                .filter(host -> host.getName().equals(leaderName))
+                .forEach(Host::losePower);
+        runWithInputUntil(() -> cluster.findLeader().isPresent());
+        assertThat(getStatus().measurements().sourceLag()).isEqualTo(-1);
         runWithInput(Duration.ofMillis(300));
 
-        var node = getStatus().storageNodes().get(0);
-        assertThat(node.name()).isEqualTo("storage-0");
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(node.isAlive()).isFalse());
+        StatusResponse status = getStatus();
+        assertThat(status.listUnknownNodes()).containsExactly(leaderName, "worker-1", "storage-0");
+        assertThat(status.storageNodes().get(0).isAlive()).isFalse();
+        assertThat(status.workers().get(1).isAlive()).isFalse();
+        assertThat(status.findings())
+                .extracting(Finding::cause)
+                .contains(Cause.NODES_UNKNOWN)
+                .doesNotContain(Cause.COORDINATOR_DOWN, Cause.WORKER_DOWN, Cause.STORAGE_DOWN);
+
+        runWithInput(Duration.ofSeconds(12));
+        assertThat(getStatus().listUnknownNodes()).isEmpty();
+        assertThat(getStatus().findings())
+                .extracting(Finding::cause)
+                .contains(Cause.COORDINATOR_DOWN, Cause.WORKER_DOWN, Cause.STORAGE_DOWN);
+    }
+
+    @Test
+    void keepsTimeAndGapOfConnectorOutageAcrossLeaderChange() {
+        long startMillis = getStatus().lastCheckpoint().completionEpochMillis();
+        cluster.getDestination().setOutage("Kafka at broker:9092 is unreachable");
+        cluster.getDestination().setAvailable(false);
+        runWithInput(Duration.ofSeconds(6));
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(4));
+        assertThat(getStatus().incidents()).allMatch(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP);
+
+        cluster.getDestination().setOutage("");
+        cluster.getDestination().setAvailable(true);
+        runWithInput(Duration.ofSeconds(8));
+
+        assertThat(getStatus().incidents())
+                .filteredOn(incident -> incident.cause() == Incident.Cause.CONNECTOR_UNREACHABLE)
+                .singleElement()
+                .satisfies(outage -> assertThat(outage.epochMillis()).isCloseTo(startMillis, within(1000L)));
+    }
+
+    private List<Incident> listWorkerLosses() {
+        return getStatus().incidents().stream()
+                .filter(incident -> incident.cause() == Incident.Cause.WORKER_LOST)
+                .toList();
     }
 }

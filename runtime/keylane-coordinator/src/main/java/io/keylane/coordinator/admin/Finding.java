@@ -39,6 +39,7 @@ public record Finding(Cause cause, List<String> nodes, String description) {
         UNDER_REPLICATED("Degraded"),
         REPLICAS_SHARE_HOST("Degraded"),
         IRREGULAR_RECORDS("Degraded"),
+        NODES_UNKNOWN("Unknown"),
         HEALTHY("Healthy");
 
         private final String label;

@@ -29,7 +29,9 @@ public record Incident(
         CONNECTOR_UNREACHABLE,
         LEADER_CHANGED,
         STORAGE_LOST,
-        COORDINATOR_LOST
+        COORDINATOR_LOST,
+        /** A worker that would otherwise count as lost has left on request. */
+        WORKER_LEFT
     }
 
     public Incident withOutputGap(long gapMillis) {

@@ -6,6 +6,7 @@ import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,16 +105,39 @@ public record StatusResponse(
                 newFindings);
     }
 
-    /** @param taskCount the worker's tasks in the current attempt; 0 if it stands by */
+    /** Returns the nodes from which a new leader has yet to hear. */
+    public List<String> listUnknownNodes() {
+        return Stream.of(
+                        coordinators.stream()
+                                .filter(CoordinatorStatus::isUnknown)
+                                .map(CoordinatorStatus::name),
+                        workers.stream().filter(WorkerStatus::isUnknown).map(WorkerStatus::name),
+                        storageNodes.stream()
+                                .filter(StorageNodeStatus::isUnknown)
+                                .map(StorageNodeStatus::name))
+                .flatMap(names -> names)
+                .toList();
+    }
+
+    /**
+     * @param isUnknown as in {@link CoordinatorStatus}
+     * @param taskCount the worker's tasks in the current attempt; 0 if it stands by
+     */
     public record WorkerStatus(
             String name,
             boolean isAlive,
+            boolean isUnknown,
             int taskCount,
             long acknowledgedEpoch,
             long publishedEpoch,
-            String waitReason) {}
+            String waitReason) {
+        public boolean isPossiblyAlive() {
+            return isAlive || isUnknown;
+        }
+    }
 
     /**
+     * @param isUnknown as in {@link CoordinatorStatus}
      * @param shardCount the job's shards on this node, as replica or learner
      * @param laggingShardCount the shards that it still has to repair
      * @param repairedBytes the bytes that its process has copied from peers
@@ -122,6 +146,7 @@ public record StatusResponse(
             String name,
             String zone,
             boolean isAlive,
+            boolean isUnknown,
             int shardCount,
             int laggingShardCount,
             long repairedBytes,
@@ -129,7 +154,7 @@ public record StatusResponse(
             ScrubReport scrub) {
         /** Returns why the node acknowledges nothing, or an empty string. */
         public String describeFailure() {
-            if (!isAlive) {
+            if (!isAlive && !isUnknown) {
                 return "storage node '%s' is unreachable".formatted(name);
             }
             return diskFailure.isEmpty() ? "" : "storage node '%s' has a disk failure: %s".formatted(name, diskFailure);

@@ -15,6 +15,10 @@ public final class WorkerSpeeds {
     /** A slow worker has less than this fraction of the others' median speed. */
     private static final double MAX_SPEED_RATIO = 0.4;
 
+    /** A bottleneck has less than this fraction of the others' median speed, and uses less of their cores. */
+    private static final double MAX_BOTTLENECK_RATIO = 0.75;
+    /** A peer below this speed competes for its cores, so those that it does not use are not spare. */
+    private static final double MIN_PEER_SPEED = 0.8;
     /** A worker that uses this fraction of a peer's cores is saturated, and a peer would be no faster. */
     private static final double SATURATED_CORE_FRACTION = 0.5;
 
@@ -39,15 +43,43 @@ public final class WorkerSpeeds {
         }
         double speedRatio = computeSpeed(sample) / computeMedian(WorkerSpeeds::computeSpeed);
         return speedRatio < MAX_SPEED_RATIO && sample.usedCores() < computeSaturatedCores()
-                ? new Symptom(
-                        Incident.Cause.WORKER_SLOW,
-                        String.format(
-                                Locale.ROOT,
-                                "runs at %.0f%% of the others' speed: it gets %.2f cores, and is paused %.0f%% of the time",
-                                100 * speedRatio,
-                                sample.usedCores(),
-                                100 * sample.pausedFraction()))
+                ? describeSlowness(sample, speedRatio)
                 : null;
+    }
+
+    /**
+     * Returns the symptom of a member that is denied less CPU time than a slow one, but without which a job with a backlog
+     * would be faster; or null. The others must get the time that they ask for, and have cores to spare for its work.
+     */
+    public @Nullable Symptom findBottleneck(String workerName) {
+        ProcessorSample sample = samples.get(workerName);
+        if (sample == null || computeSpeed(sample) >= MAX_BOTTLENECK_RATIO) {
+            return null;
+        }
+        double speedRatio = computeSpeed(sample) / computeMedian(WorkerSpeeds::computeSpeed);
+        double spareCores = samples.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(workerName))
+                .map(Map.Entry::getValue)
+                .filter(peer -> 1 - peer.pausedFraction() >= MIN_PEER_SPEED
+                        && peer.usedCores() >= MIN_PEER_SPEED * (peer.usedCores() + peer.waitingThreads()))
+                .mapToDouble(peer -> peer.coreCount() - peer.usedCores())
+                .sum();
+        return speedRatio < MAX_BOTTLENECK_RATIO
+                        && sample.usedCores() < MAX_BOTTLENECK_RATIO * computeMedian(ProcessorSample::coreCount)
+                        && spareCores > sample.usedCores() / MAX_BOTTLENECK_RATIO
+                ? describeSlowness(sample, speedRatio)
+                : null;
+    }
+
+    private static Symptom describeSlowness(ProcessorSample sample, double speedRatio) {
+        return new Symptom(
+                Incident.Cause.WORKER_SLOW,
+                String.format(
+                        Locale.ROOT,
+                        "runs at %.0f%% of the others' speed: it gets %.2f cores, and is paused %.0f%% of the time",
+                        100 * speedRatio,
+                        sample.usedCores(),
+                        100 * sample.pausedFraction()));
     }
 
     /** Returns the cores that a worker must get in a speed test before it rejoins. */

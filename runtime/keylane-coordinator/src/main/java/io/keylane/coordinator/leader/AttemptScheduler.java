@@ -139,17 +139,26 @@ final class AttemptScheduler {
         if (replacedInput != null) {
             return createHalt(job, tracker, Lifecycle.Phase.FAILED, replacedInput);
         }
-        List<Incident> incidents = exclusions.listIncidents(job);
         return new StartAttempt(
                 AttemptPlanner.planAttempt(
                         job,
                         registrations,
                         rescaling.load.getHistory(),
-                        !incidents.isEmpty(),
+                        !exclusions.listIncidents(job).isEmpty(),
                         tracker::isAlignmentFinished),
                 job.storedCatalog().withSchemas(registrations.get(0).schemas()),
                 tracker.declineAll(job, "The attempt ended: " + cause),
-                incidents);
+                exclusions.listUnrecordedIncidents(job));
+    }
+
+    /** Returns the record of a lost worker that no next attempt can carry, because no worker is left; or null. */
+    Change.@Nullable RecordIncident planLossRecord(JobRecord job) {
+        return !workers.getAdmitted().isEmpty() || job.recoveryPoint().isFinished()
+                ? null
+                : exclusions.listUnrecordedIncidents(job).stream()
+                        .findFirst()
+                        .map(Change.RecordIncident::new)
+                        .orElse(null);
     }
 
     /** Returns why the sources are paused for a handover, or null if they are not. */

@@ -3,6 +3,7 @@ package io.keylane.coordinator.leader;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.state.Change.RecordIncident;
+import io.keylane.coordinator.state.JobRecord;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,9 +31,24 @@ final class IncidentRecorder {
                 "coordinator '%s' became the leader in term %d".formatted(name, context.term));
     }
 
+    /** Records a worker that has left on request, if its last incident or the next attempt would show it as lost. */
+    void recordDeparture(WorkerSession session, JobRecord job) {
+        Incident last = context.state.getIncidents(job.name()).findOpenIncident(session.getName());
+        boolean isAwaited = session.isMemberOf(job) && !job.lifecycle().needsNewWorker();
+        if (isAwaited || (last != null && last.cause() == Incident.Cause.WORKER_LOST)) {
+            pendingIncidents.add(new Incident(
+                    session.getName(),
+                    Incident.Cause.WORKER_LEFT,
+                    "worker '%s' left on request".formatted(session.getName()),
+                    context.environment.getEpochMillis(),
+                    0,
+                    isAwaited ? Incident.UNFINISHED_GAP : 0));
+        }
+    }
+
     /** Records the storage nodes and coordinators that have become unavailable since the previous call. */
     void recordNodeLosses(StatusResponse status) {
-        // A new leader presumes that all nodes are alive, including those whose loss its predecessor has recorded.
+        // A new leader has yet to hear from the nodes.
         if (!context.clock.hasElapsed(0, context.timeouts.silence().multipliedBy(2))) {
             return;
         }
@@ -42,7 +58,7 @@ final class IncidentRecorder {
             }
         }
         for (var node : status.coordinators()) {
-            if (updateAvailability(status, node.name(), node.isAlive())) {
+            if (updateAvailability(status, node.name(), node.isAlive() || node.isUnknown())) {
                 addIncident(
                         node.name(),
                         Incident.Cause.COORDINATOR_LOST,
@@ -62,7 +78,8 @@ final class IncidentRecorder {
                     "",
                     Incident.Cause.CONNECTOR_UNREACHABLE,
                     description,
-                    context.environment.getEpochMillis(),
+                    // The time of the last output is replicated, so a new leader dates the outage alike.
+                    context.environment.getEpochMillis() - outputAgeMillis,
                     0,
                     outputAgeMillis);
         } else if (outage != null && outputAgeMillis > outage.outputGapMillis()) {

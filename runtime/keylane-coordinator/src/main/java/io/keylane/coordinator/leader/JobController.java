@@ -221,8 +221,10 @@ final class JobController {
     void update() {
         JobRecord job = findJob();
         scheduler.recordWorkerCount();
+        List<WorkerSession> departedWorkers = workers.removeDepartedWorkers(job);
         workers.updateAdmissions(job);
         if (job != null) {
+            departedWorkers.forEach(session -> incidents.recordDeparture(session, job));
             scheduler.exclusions.updateExclusions(job, getTracker(job));
         }
         long revision = job == null ? 0 : job.revision();
@@ -299,7 +301,8 @@ final class JobController {
                         () -> pins.planChange(job),
                         () -> job.lifecycle().isActive() && !edits.hasEditor()
                                 ? planCheckpoint(job, checkpoints)
-                                : null)
+                                : null,
+                        () -> scheduler.planLossRecord(job))
                 .map(Supplier::get)
                 .filter(Objects::nonNull)
                 .findFirst()

@@ -110,6 +110,8 @@ final class JobMonitors {
         if (job != null
                 && getMonitor(job.name())
                         .updateProgress(job, controller.getTracker(job).getVisibleEpoch(job))) {
+            controller.scheduler.exclusions.hasSourceBacklog =
+                    getMonitor(job.name()).hasSourceBacklog();
             StatusResponse status = reporter.createStatus(controller, assessShards(controller, job), true);
             if (!job.lifecycle().needsNewWorker() && !job.attempt().workers().isEmpty()) {
                 controller.incidents.recordNodeLosses(status);

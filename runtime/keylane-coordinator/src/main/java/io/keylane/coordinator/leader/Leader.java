@@ -135,6 +135,7 @@ public final class Leader implements MessageHandler {
             controllers.listRemovedJobs().forEach(this::dropController);
         }
         if (command.change() instanceof Change.RegisterSavepoint
+                || command.change() instanceof Change.RecordZone
                 || command.change() instanceof Change.MergeClusterRecord) {
             return;
         } else if (command.change() instanceof DecommissionNode) {

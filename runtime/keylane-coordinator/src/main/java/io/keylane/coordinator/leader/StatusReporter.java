@@ -183,10 +183,13 @@ final class StatusReporter {
                     "Waiting for workers: %d of %d have registered"
                             .formatted(workerCount, context.settings.expectedWorkerCount()));
         } else if (lostWorker != null) {
+            String name = lostWorker.endpoint().name();
+            boolean hasRestarted = controller.workers.getAdmitted().stream()
+                    .anyMatch(session -> session.getName().equals(name));
             return new Condition(
                     JobState.RESTARTING,
-                    "Worker '%s' is lost; %d workers are available"
-                            .formatted(lostWorker.endpoint().name(), workerCount));
+                    "Worker '%s' %s; %d workers are available"
+                            .formatted(name, hasRestarted ? "has restarted" : "is lost", workerCount));
         } else if (controller.isStopRequested()) {
             return new Condition(JobState.STOPPING, "Waiting for the last checkpoint and its output");
         } else if (handoverCause != null) {
@@ -203,21 +206,23 @@ final class StatusReporter {
         List<WorkerStatus> statuses = new ArrayList<>();
         for (WorkerSession session : controller.workers.getSessions()) {
             int index = job == null ? -1 : job.attempt().findWorker(session.getName(), session.incarnation);
-            boolean isAlive = session.detector.isAlive();
+            boolean isUnknown = session.detector.isAlive() && !session.hasReported;
+            boolean isAlive = session.detector.isAlive() && session.hasReported;
             if (job == null || index < 0) {
                 String exclusion =
                         session.exclusion == null || !isAlive ? "" : "Excluded: it " + session.exclusion.description();
                 String refusal = session.refusal == null ? exclusion : "Refused: " + session.refusal;
                 boolean isWarmingUp =
                         job != null && isAlive && controller.scheduler.rescaling.isWarmingUp(session, job);
-                statuses.add(
-                        new WorkerStatus(session.getName(), isAlive, 0, 0, 0, isWarmingUp ? "its warm-up" : refusal));
+                statuses.add(new WorkerStatus(
+                        session.getName(), isAlive, isUnknown, 0, 0, 0, isWarmingUp ? "its warm-up" : refusal));
             } else {
                 WorkerProgress progress =
                         controller.getTracker(job).getWorkers().get(index);
                 statuses.add(new WorkerStatus(
                         session.getName(),
                         isAlive,
+                        isUnknown,
                         progress.worker.tasks().length,
                         progress.acknowledgedEpoch,
                         progress.publishedEpoch,
@@ -243,7 +248,8 @@ final class StatusReporter {
             statuses.add(new StorageNodeStatus(
                     node.endpoint().name(),
                     node.zone(),
-                    storage.isAlive(node.endpoint()),
+                    report != null && storage.isAlive(node.endpoint()),
+                    node.health() == StorageNodeView.Health.UNKNOWN,
                     shardCounts[index],
                     node.laggingShards().size(),
                     report == null ? 0 : report.repairedBytes(),

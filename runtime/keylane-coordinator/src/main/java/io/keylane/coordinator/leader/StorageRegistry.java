@@ -3,6 +3,8 @@ package io.keylane.coordinator.leader;
 import io.keylane.coordinator.planning.PlacementPlanner;
 import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.planning.TaskAssigner;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.DiskUsage;
@@ -45,6 +47,7 @@ final class StorageRegistry {
         StorageReport report;
 
         long lastBroadcastNanos;
+        long nextZoneProposalNanos;
         long lastAvailableNanos = context.clock.getNanos();
 
         /** When the node's whole zone was last down. Its nodes return one by one. */
@@ -72,29 +75,32 @@ final class StorageRegistry {
         }
 
         /**
-         * In a cluster with zones, the holders of replicas that have never reported to this leader count as one zone, which
-         * may have had the last leader.
+         * In a cluster with zones, the holders of replicas whose zone no leader has recorded count as one zone, which may
+         * have had the last leader.
          */
         private boolean isZoneDown() {
             List<Node> members = nodes.values().stream()
                     .filter(other -> Objects.equals(other.findZone(), findZone()))
                     .filter(other -> !context.state.getStorageMembership().isDecommissioned(other.endpoint.name()))
                     .toList();
-            boolean hasZone = report == null
-                    ? nodes.values().stream()
-                            .anyMatch(other ->
-                                    other.report != null && !other.report.zone().isEmpty())
-                    : !report.zone().isEmpty();
+            String zone = findZone();
+            boolean hasZone = zone == null
+                    ? nodes.values().stream().anyMatch(other -> !other.getZone().isEmpty())
+                    : !zone.isEmpty();
             return hasZone
                     && members.stream().noneMatch(member -> member.detector.isAlive())
                     && members.stream()
-                                    .filter(member -> report != null || holdsReplica(member.endpoint.name()))
+                                    .filter(member -> zone != null || holdsReplica(member.endpoint.name()))
                                     .count()
                             > 1;
         }
 
         private @Nullable String findZone() {
-            return report == null ? null : report.zone();
+            return report == null ? context.state.findZone(endpoint.name()) : report.zone();
+        }
+
+        String getZone() {
+            return Objects.requireNonNullElse(findZone(), "");
         }
     }
 
@@ -123,6 +129,7 @@ final class StorageRegistry {
         if (report.diskFailure().isEmpty()) {
             node.lastAvailableNanos = context.clock.getNanos();
         }
+        recordZone(node);
         sendPlacements(report);
         if (isNewProcess || context.clock.hasElapsed(node.lastBroadcastNanos, context.timeouts.tick())) {
             sendDirective(report);
@@ -131,6 +138,16 @@ final class StorageRegistry {
         listJobIds(report)
                 .filter(context.state::isDeleted)
                 .forEach(jobId -> context.sendMessage(report.endpoint().name(), new JobDeletion(jobId)));
+    }
+
+    private void recordZone(Node node) {
+        String name = node.endpoint.name();
+        if (!node.getZone().equals(Objects.requireNonNullElse(context.state.findZone(name), ""))
+                && context.clock.getNanos() >= node.nextZoneProposalNanos) {
+            node.nextZoneProposalNanos =
+                    context.clock.getNanos() + context.timeouts.proposal().toNanos();
+            context.log.proposeCommand(new Command("", 0, new Change.RecordZone(name, node.getZone())).toBytes());
+        }
     }
 
     /** Returns the ids of the jobs of which the node has data or a backup. */
@@ -288,7 +305,7 @@ final class StorageRegistry {
         boolean isDecommissioned = context.state.getStorageMembership().isDecommissioned(node.endpoint.name());
         return new StorageNodeView(
                 node.endpoint,
-                node.report == null ? "" : node.report.zone(),
+                node.getZone(),
                 node.getHealth(),
                 isDecommissioned,
                 isDecommissioned && holdsReplica(node.endpoint.name()),

@@ -37,10 +37,14 @@ final class WorkerExclusions {
     private static final Duration MAJORITY_CONFIRMATION = Duration.ofSeconds(6);
 
     private static final Duration SPEED_CONFIRMATION = Duration.ofSeconds(3);
+    private static final Duration BOTTLENECK_CONFIRMATION = Duration.ofSeconds(10);
     private static final Duration SPEED_TEST_INTERVAL = Duration.ofSeconds(5);
 
     /** A worker without tasks must not have been paused for this long. */
     private static final Duration PAUSE_MEMORY = Duration.ofSeconds(2);
+
+    /** Whether the job was behind its input at the last sample. */
+    boolean hasSourceBacklog;
 
     private final LeaderContext context;
     private final WorkerRegistry workers;
@@ -91,6 +95,11 @@ final class WorkerExclusions {
                         confirmation,
                         isDelayExplained ? null : speeds.findSymptom(session.getName()),
                         elapsedNanos);
+                Symptom bottleneck = confirmBottleneck(
+                        session.health,
+                        hasSourceBacklog && !isDelayExplained ? speeds.findBottleneck(session.getName()) : null,
+                        elapsedNanos);
+                session.exclusion = session.exclusion == null ? bottleneck : session.exclusion;
             } else {
                 session.exclusion = symptom == null ? findReadmissionWait(job, session, speeds) : symptom;
                 if (symptom == null && session.exclusion != null) {
@@ -124,6 +133,19 @@ final class WorkerExclusions {
         return incidents;
     }
 
+    /** Returns the incidents of {@link #listIncidents} that the log lacks. */
+    List<Incident> listUnrecordedIncidents(JobRecord job) {
+        return listIncidents(job).stream()
+                .filter(incident -> findRecordedEnd(job, incident.node()) == null)
+                .toList();
+    }
+
+    /** Returns the incident that has recorded the end of a member's process before the next attempt, or null. */
+    private @Nullable Incident findRecordedEnd(JobRecord job, String workerName) {
+        Incident incident = context.state.getIncidents(job.name()).findOpenIncident(workerName);
+        return incident != null && incident.outputGapMillis() == Incident.UNFINISHED_GAP ? incident : null;
+    }
+
     private @Nullable Symptom confirmSymptom(
             WorkerHealth health,
             @Nullable Symptom connectivity,
@@ -141,6 +163,13 @@ final class WorkerExclusions {
             return connectivity;
         }
         return health.slowNanos >= SPEED_CONFIRMATION.toNanos() ? speed : null;
+    }
+
+    private static @Nullable Symptom confirmBottleneck(
+            WorkerHealth health, @Nullable Symptom bottleneck, long elapsedNanos) {
+        health.bottleneckNanos =
+                Math.max(0, health.bottleneckNanos + (bottleneck == null ? -elapsedNanos : elapsedNanos));
+        return health.bottleneckNanos >= BOTTLENECK_CONFIRMATION.toNanos() ? bottleneck : null;
     }
 
     private @Nullable Symptom findReadmissionWait(JobRecord job, WorkerSession session, WorkerSpeeds speeds) {
@@ -224,6 +253,10 @@ final class WorkerExclusions {
     }
 
     private Incident createIncident(JobRecord job, String workerName, Symptom symptom) {
+        Incident recorded = findRecordedEnd(job, workerName);
+        if (recorded != null) {
+            return recorded;
+        }
         // The loss of most workers at once, as in a power loss, is no fault of any one of them.
         long lostCount = job.attempt().workers().stream().filter(this::isLost).count();
         Incident previous = 2 * lostCount > job.attempt().workers().size()

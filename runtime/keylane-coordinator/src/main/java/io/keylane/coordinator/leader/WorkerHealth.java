@@ -22,6 +22,9 @@ final class WorkerHealth {
     /** For how much longer it has recently been slow than not. */
     long slowNanos;
 
+    /** For how much longer it has recently been the bottleneck of a job with a backlog than not. */
+    long bottleneckNanos;
+
     long pauseDeadlineNanos;
     long nextSpeedTestNanos;
 
@@ -34,6 +37,7 @@ final class WorkerHealth {
         evaluatedAttempt = attempt;
         disconnectedNanos = 0;
         slowNanos = 0;
+        bottleneckNanos = 0;
     }
 
     @Nullable

@@ -144,6 +144,17 @@ final class WorkerRegistry {
         return null;
     }
 
+    /** Forgets and returns the processes that have left on request, and that no running attempt needs. */
+    List<WorkerSession> removeDepartedWorkers(@Nullable JobRecord job) {
+        List<WorkerSession> departed = sessions.values().stream()
+                .filter(session -> session.isLeaving()
+                        && !session.detector.isAlive()
+                        && (job == null || !job.lifecycle().isActive() || !session.isMemberOf(job)))
+                .toList();
+        departed.forEach(session -> sessions.remove(session.getName()));
+        return departed;
+    }
+
     /** Withdraws the admission of dead processes, and admits or refuses the waiting ones. */
     void updateAdmissions(@Nullable JobRecord job) {
         if (job != null && !job.storedCatalog().equals(admissionCatalog)) {
@@ -153,10 +164,6 @@ final class WorkerRegistry {
                     .forEach(session -> session.isAdmitted &= session.registration == null
                             || admissionCatalog.findUpgradeConflict(session.registration.schemas()) == null);
         }
-        sessions.values()
-                .removeIf(session -> session.isLeaving()
-                        && !session.detector.isAlive()
-                        && (job == null || !job.lifecycle().isActive() || !session.isMemberOf(job)));
         for (WorkerSession session : sessions.values()) {
             if (session.isAdmitted && !session.detector.isAlive()) {
                 LOG.warn("Worker '{}' is dead: it has stopped reporting", session.getName());
@@ -257,6 +264,7 @@ final class WorkerRegistry {
         if (!session.detector.isAlive()) {
             session.arrivalNanos = context.clock.getNanos();
         }
+        session.hasReported = true;
         session.detector.recordMessage(timeouts.computeTimeoutNanos(session));
         if (session.refusal != null) {
             context.sendMessage(session.getName(), new RegistrationRefusal(session.incarnation, session.refusal));

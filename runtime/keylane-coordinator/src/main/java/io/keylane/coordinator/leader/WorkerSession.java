@@ -24,6 +24,9 @@ final class WorkerSession {
     WorkerRegistration registration;
     /** Whether the process is alive and compatible with the job's state and with all other admitted processes. */
     boolean isAdmitted;
+    /** Whether this leader has had a message from the process. */
+    boolean hasReported;
+
     /** Why the process was refused; a refusal is final. */
     @Nullable
     String refusal;

@@ -25,8 +25,9 @@ final class Findings {
         findings.addAll(added);
     }
 
-    StatusResponse applyTo(StatusResponse status) {
-        String activity = describeActivity(status.measurements());
+    /** @param hasAllStatistics whether the measurements cover each worker that has tasks */
+    StatusResponse applyTo(StatusResponse status, boolean hasAllStatistics) {
+        String activity = hasAllStatistics ? describeActivity(status.measurements()) : "rate unknown";
         List<Finding> sorted = findings.isEmpty()
                 ? List.of(new Finding(Finding.Cause.HEALTHY, List.of(), activity))
                 : findings.stream()

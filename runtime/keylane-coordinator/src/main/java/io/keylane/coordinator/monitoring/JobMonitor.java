@@ -111,8 +111,17 @@ public final class JobMonitor {
             ShardHealth shards,
             List<WorkerObservation> workers,
             boolean showsKeys) {
+        boolean hasAllStatistics = !statisticsByWorker.isEmpty()
+                && job.attempt().workers().stream()
+                        .allMatch(worker ->
+                                statisticsByWorker.containsKey(worker.endpoint().name()));
+        boolean hasOutage =
+                workers.stream().anyMatch(worker -> !worker.connectorOutage().isEmpty());
+        Measurements figures = combineMeasurements();
+        // A source that does not answer keeps its last lag, so only a positive one still says something.
+        boolean isLagUnknown = figures.sourceLag() == 0 && (hasOutage || !hasAllStatistics);
         StatusResponse status = baseStatus.withFigures(
-                combineMeasurements(),
+                isLagUnknown ? figures.withUnknownLag() : figures,
                 listKeys(job, showsKeys),
                 computeOutputAgeMillis(job),
                 taskLoads.listBusiestTasks(
@@ -145,7 +154,7 @@ public final class JobMonitor {
                     GraphVertex.listEventTimeSources(graph),
                     Duration.ofNanos(watermarkDelayNanos)));
         }
-        return findings.applyTo(status);
+        return findings.applyTo(status, hasAllStatistics);
     }
 
     /** Returns false if the sources do not know their lag. */
@@ -163,17 +172,20 @@ public final class JobMonitor {
     }
 
     private ProgressDiagnosis createProgressDiagnosis(StatusResponse status) {
-        CheckpointSummary checkpoint = status.lastCheckpoint();
         return new ProgressDiagnosis(
                 status,
-                checkpoint == null
-                        ? Duration.ZERO
-                        : Duration.ofMillis(environment.getEpochMillis() - checkpoint.completionEpochMillis())
-                                .minus(settings.checkpoints().interval()),
+                computeCheckpointDelay(status.lastCheckpoint()),
                 Duration.ofNanos(
                         unpublishedCommits.isEmpty()
                                 ? 0
                                 : getNanos() - unpublishedCommits.getFirst().nanos()));
+    }
+
+    private Duration computeCheckpointDelay(@Nullable CheckpointSummary lastCheckpoint) {
+        return lastCheckpoint == null
+                ? Duration.ZERO
+                : Duration.ofMillis(environment.getEpochMillis() - lastCheckpoint.completionEpochMillis())
+                        .minus(settings.checkpoints().interval());
     }
 
     private SpeedDiagnosis createSpeedDiagnosis(StatusResponse status, List<WorkerObservation> workers) {
@@ -220,7 +232,11 @@ public final class JobMonitor {
                 Arrays.stream(job.recoveryPoint().keyGroupWatermarks()).min().orElseThrow();
         if (newWatermark != watermark) {
             watermarkDelayNanos = 0;
-        } else if (figures.recordsPerSecond() > 0) {
+        } else if (figures.recordsPerSecond() > 0
+                && computeCheckpointDelay(state.getHistory(job.name()).findLastCompleted())
+                                .toNanos()
+                        < SAMPLE_INTERVAL_NANOS) {
+            // The watermark advances only with checkpoints, so time without them blames no partition.
             watermarkDelayNanos += getNanos() - sampleNanos;
         }
         watermark = newWatermark;

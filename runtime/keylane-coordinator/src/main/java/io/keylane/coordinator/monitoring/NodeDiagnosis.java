@@ -35,8 +35,13 @@ record NodeDiagnosis(
 
     List<Finding> listFindings() {
         List<Finding> findings = new ArrayList<>();
+        List<String> unknownNodes = status.listUnknownNodes();
+        if (!unknownNodes.isEmpty()) {
+            findings.add(Cause.NODES_UNKNOWN.createFinding(
+                    List.of(), "the new leader has not yet heard from %s", NodeNames.formatNames(unknownNodes)));
+        }
         for (CoordinatorStatus coordinator : status.coordinators()) {
-            if (!coordinator.isAlive()) {
+            if (!coordinator.isAlive() && !coordinator.isUnknown()) {
                 findings.add(Cause.COORDINATOR_DOWN.createFinding(
                         List.of(coordinator.name()), "coordinator '%s' is unreachable", coordinator.name()));
             }
@@ -82,7 +87,7 @@ record NodeDiagnosis(
                         && (lacksWorkers || isRecent(incident)))
                 .forEach(incident -> names.add(incident.node()));
         for (WorkerStatus worker : status.workers()) {
-            if (worker.isAlive()) {
+            if (worker.isPossiblyAlive()) {
                 names.remove(worker.name());
             } else if (lacksWorkers || worker.taskCount() > 0 || isRecent(lastIncidents.get(worker.name()))) {
                 names.add(worker.name());

@@ -70,6 +70,7 @@ record SpeedDiagnosis(
         var speeds = new WorkerSpeeds(processors);
         for (String name : processors.keySet()) {
             Symptom symptom = speeds.findSymptom(name);
+            symptom = symptom == null && isBehind() ? speeds.findBottleneck(name) : symptom;
             if (symptom != null) {
                 return Cause.WORKER_SLOW.createFinding(List.of(name), "worker '%s' %s", name, symptom.description());
             }

@@ -165,6 +165,9 @@ public sealed interface Change {
      */
     record DecommissionNode(String nodeName, boolean isDecommissioned, boolean isWiped) implements Change {}
 
+    /** Records a storage node's zone for later leaders. Its command names no job, and expects no revision. */
+    record RecordZone(String nodeName, String zone) implements Change {}
+
     /** Changes the {@link SavepointRegistry}, whose revision its command expects. That command names no job. */
     record RegisterSavepoint(SavepointLocation location, boolean isRegistered) implements Change {}
 }

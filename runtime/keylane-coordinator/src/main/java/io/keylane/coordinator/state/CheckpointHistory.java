@@ -48,8 +48,8 @@ public final class CheckpointHistory {
         return null;
     }
 
-    void recordChange(Change change) {
-        incidents = incidents.applyChange(change);
+    void recordChange(Change change, Attempt attempt) {
+        incidents = incidents.applyChange(change, attempt);
         if (change instanceof Change.StartEdit start) {
             start.declined().forEach(this::addSummary);
         }

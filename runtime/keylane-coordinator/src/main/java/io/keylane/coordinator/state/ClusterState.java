@@ -61,12 +61,14 @@ public final class ClusterState {
             List<JobSnapshot> jobs,
             @Nullable SavepointRegistry savepoints,
             @Nullable LogIdentity identity,
-            List<KnownJob> lostJobs) {}
+            List<KnownJob> lostJobs,
+            Map<String, String> zonesByNode) {}
 
     private final Map<String, JobRecord> jobs = new TreeMap<>();
     private final Map<String, CheckpointHistory> histories = new HashMap<>();
 
     private final Map<String, Integer> retiredAttempts = new TreeMap<>();
+    private final Map<String, String> zonesByNode = new TreeMap<>();
     private StorageMembership storageMembership = StorageMembership.INITIAL;
     private SavepointRegistry savepoints = SavepointRegistry.EMPTY;
     private JobIds jobIds = new JobIds(0, List.of());
@@ -109,6 +111,11 @@ public final class ClusterState {
 
     public StorageMembership getStorageMembership() {
         return storageMembership;
+    }
+
+    /** Returns the zone that a storage node has last reported, or null if it has never had one. */
+    public @Nullable String findZone(String nodeName) {
+        return zonesByNode.get(nodeName);
     }
 
     public @Nullable JobRecord findJob(String jobName) {
@@ -159,6 +166,8 @@ public final class ClusterState {
     private boolean applyChange(Command command) {
         if (command.change() instanceof Change.MergeClusterRecord merge) {
             return mergeRecord(merge.record());
+        } else if (command.change() instanceof Change.RecordZone change) {
+            return !change.zone().equals(zonesByNode.put(change.nodeName(), change.zone()));
         } else if (command.change() instanceof Change.DecommissionNode change) {
             boolean isCurrent = command.expectedRevision() == storageMembership.revision();
             storageMembership = isCurrent ? storageMembership.applyChange(change) : storageMembership;
@@ -189,8 +198,9 @@ public final class ClusterState {
             removeJob(jobName);
             jobIds.deletePredecessors(jobName, Integer.MAX_VALUE);
         } else {
-            jobs.put(jobName, job.applyChange(command.change()));
-            getHistory(jobName).recordChange(command.change());
+            JobRecord changed = job.applyChange(command.change());
+            jobs.put(jobName, changed);
+            getHistory(jobName).recordChange(command.change(), changed.attempt());
         }
         return true;
     }
@@ -206,7 +216,8 @@ public final class ClusterState {
                 snapshots,
                 savepoints,
                 identity,
-                listLostJobs()));
+                listLostJobs(),
+                zonesByNode));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
@@ -217,6 +228,7 @@ public final class ClusterState {
         state.jobIds = new JobIds(stored.highestJobId(), stored.lostJobs());
         state.identity = Objects.requireNonNullElse(stored.identity(), LogIdentity.NONE);
         state.retiredAttempts.putAll(stored.retiredAttempts());
+        state.zonesByNode.putAll(stored.zonesByNode());
         for (JobSnapshot snapshot : stored.jobs()) {
             state.addJob(snapshot.job(), snapshot.unpackHistory());
             state.getHistory(snapshot.job().name()).incidents =

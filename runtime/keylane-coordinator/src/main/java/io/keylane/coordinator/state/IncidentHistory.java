@@ -38,24 +38,39 @@ public record IncidentHistory(
                 .toList();
     }
 
-    IncidentHistory applyChange(Change change) {
+    /** Returns the node's last incident if no attempt has included the node since, or null. */
+    public @Nullable Incident findOpenIncident(String nodeName) {
+        return returnedWorkers.contains(nodeName) ? null : findLastIncident(nodeName);
+    }
+
+    /** @param attempt the job's attempt after {@code change} */
+    IncidentHistory applyChange(Change change, Attempt attempt) {
         if (change instanceof Change.StartAttempt start) {
-            return addIncidents(
-                    start.incidents(),
-                    start.attempt().workers().stream()
-                            .map(worker -> worker.endpoint().name())
-                            .toList());
+            return addIncidents(start.incidents(), listWorkerNames(attempt));
         } else if (change instanceof Change.RecordIncident addition) {
             return addIncidents(List.of(addition.incident()), List.of());
         } else if (change instanceof Change.CompleteCheckpoint completion) {
-            long nowMillis = completion.completionEpochMillis();
-            return new IncidentHistory(
-                    finishGaps(nowMillis),
-                    Math.max(visibleEpoch, completion.visibleEpoch()),
-                    completion.visibleEpoch() > visibleEpoch ? nowMillis : outputEpochMillis,
-                    returnedWorkers);
+            if (completion.visibleEpoch() > visibleEpoch) {
+                return recordOutput(completion, attempt);
+            }
         }
         return this;
+    }
+
+    private IncidentHistory recordOutput(Change.CompleteCheckpoint completion, Attempt attempt) {
+        long nowMillis = completion.completionEpochMillis();
+        if (incidents.stream().noneMatch(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP)) {
+            return new IncidentHistory(incidents, completion.visibleEpoch(), nowMillis, returnedWorkers);
+        }
+        // An attempt continues if all its workers were lost and the same processes have returned.
+        return new IncidentHistory(finishGaps(nowMillis), completion.visibleEpoch(), nowMillis, returnedWorkers)
+                .addIncidents(List.of(), listWorkerNames(attempt));
+    }
+
+    private static List<String> listWorkerNames(Attempt attempt) {
+        return attempt.workers().stream()
+                .map(worker -> worker.endpoint().name())
+                .toList();
     }
 
     private IncidentHistory addIncidents(List<Incident> added, List<String> startedWorkers) {
@@ -74,9 +89,6 @@ public record IncidentHistory(
     }
 
     private List<Incident> finishGaps(long nowMillis) {
-        if (incidents.stream().noneMatch(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP)) {
-            return incidents;
-        }
         long gapMillis = outputEpochMillis == 0 ? 0 : Math.max(0, nowMillis - outputEpochMillis);
         return incidents.stream()
                 .map(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP

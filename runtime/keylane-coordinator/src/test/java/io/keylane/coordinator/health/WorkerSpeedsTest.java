@@ -1,11 +1,10 @@
 package io.keylane.coordinator.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
+import java.util.HashMap;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,15 +35,32 @@ final class WorkerSpeedsTest {
         assertThat(speeds.findSymptom("peer")).isNull();
     }
 
-    /** Expected to fail: only a worker below 40% of the median speed counts as slow, however far the job falls behind. */
-    @Test
-    void failsToFindSaturatedWorkerAtHalfSpeed() {
-        var speeds = new WorkerSpeeds(
-                Map.of("worker", new ProcessorSample(0, 2, 2, 4), "peer", new ProcessorSample(0, 3, 0, 4)));
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "half of its cores taken by other processes, 0, 2, 2, 3, 0.3, 5, true",
+        "half of its time stolen, 0.47, 2.1, 0.2, 3, 0.3, 5, true",
+        "a fifth of its time stolen, 0.2, 3.2, 0.2, 3, 0.3, 5, false",
+        "peer without cores for its work, 0, 2, 2, 3, 0.3, 1, false",
+        "saturated on all its cores, 0, 3.9, 6, 1, 0.1, 5, false",
+        "hot key on a machine that all share, 0, 2, 3, 0.1, 0.1, 5, false"
+    })
+    void findsBottleneckOnlyIfPeersWouldBeFaster(
+            String situation,
+            double pausedFraction,
+            double usedCores,
+            double waitingThreads,
+            double peerCores,
+            double peerWaitingThreads,
+            int peerCount,
+            boolean isBottleneck) {
+        Map<String, ProcessorSample> samples = new HashMap<>();
+        samples.put("worker", new ProcessorSample(pausedFraction, usedCores, waitingThreads, 4));
+        for (int index = 0; index < peerCount; index++) {
+            samples.put("peer-" + index, new ProcessorSample(0, peerCores, peerWaitingThreads, 4));
+        }
+        var speeds = new WorkerSpeeds(samples);
 
-        Symptom symptom = speeds.findSymptom("worker");
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(symptom).isNotNull());
+        assertThat(speeds.findBottleneck("worker") != null).as(situation).isEqualTo(isBottleneck);
+        assertThat(speeds.findBottleneck("peer-0")).isNull();
     }
 }

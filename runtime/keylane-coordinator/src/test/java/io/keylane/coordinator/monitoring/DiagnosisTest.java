@@ -46,7 +46,7 @@ class DiagnosisTest {
     private Duration watermarkDelay = Duration.ZERO;
 
     private String describeCondition() {
-        var worker = new StatusResponse.WorkerStatus("worker-0", true, 4, 9, 9, "a storage quorum");
+        var worker = new StatusResponse.WorkerStatus("worker-0", true, false, 4, 9, 9, "a storage quorum");
         var status = new StatusResponse(
                         "job",
                         state,
@@ -82,7 +82,7 @@ class DiagnosisTest {
                 new SpeedDiagnosis(status, processors, readMillisByWorker, phases.findLongestPhase(0)).listFindings());
         findings.addFinding(EventTimeDiagnosis.findStuckWatermark(
                 List.of(new SourcePosition("payments", 2, "", 0, 0)), Set.of("payments"), watermarkDelay));
-        return findings.applyTo(status).diagnosis();
+        return findings.applyTo(status, true).diagnosis();
     }
 
     @Test

@@ -158,7 +158,7 @@ final class HealthProbe {
         double periodNanos = (double) (nowNanos - sampleStartNanos);
         ProcessorMeter.Usage usage = meter.takeUsage();
         sample = new ProcessorSample(
-                pausedNanos / periodNanos,
+                Math.max(pausedNanos / periodNanos, usage.stolenFraction()),
                 usage.cpuNanos() / periodNanos,
                 usage.waitNanos() / periodNanos,
                 usage.coreCount());

@@ -14,7 +14,8 @@ public sealed interface HealthMessage extends Message {
     /**
      * How a worker's process ran during one period.
      *
-     * @param pausedFraction the share of the period in which it was stopped, throttled or collecting garbage
+     * @param pausedFraction the share of the period in which it was stopped, throttled, collecting garbage or denied
+     *     its cores by a hypervisor
      * @param usedCores its CPU time per second
      * @param waitingThreads the mean number of its threads that were runnable without a core
      */

@@ -8,7 +8,7 @@ public interface ProcessorMeter {
     ProcessorMeter UNLIMITED = new ProcessorMeter() {
         @Override
         public Usage takeUsage() {
-            return new Usage(0, 0, 1);
+            return new Usage(0, 0, 1, 0);
         }
 
         @Override
@@ -17,8 +17,11 @@ public interface ProcessorMeter {
         }
     };
 
-    /** {@code waitNanos} is the time for which threads were runnable without a core. Both are sums over all threads. */
-    record Usage(long cpuNanos, long waitNanos, int coreCount) {}
+    /**
+     * @param waitNanos the time for which threads were runnable without a core; like {@code cpuNanos}, a sum over all
+     * @param stolenFraction the share of the machine's demand for CPU time that its hypervisor withheld
+     */
+    record Usage(long cpuNanos, long waitNanos, int coreCount, double stolenFraction) {}
 
     /** Returns the usage since the previous call. It may block for milliseconds. */
     Usage takeUsage();

@@ -60,7 +60,7 @@ public final class RollingRestart {
         for (ClusterResponse.JobSummary job : cluster.jobs()) {
             if (job.jobState() != JobState.STOPPED) {
                 List<String> workers = getStatus(job.name()).workers().stream()
-                        .filter(WorkerStatus::isAlive)
+                        .filter(WorkerStatus::isPossiblyAlive)
                         .map(WorkerStatus::name)
                         .toList();
                 workersByJob.put(job.name(), workers);

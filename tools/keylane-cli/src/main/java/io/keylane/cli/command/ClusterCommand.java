@@ -66,7 +66,7 @@ public final class ClusterCommand {
             name = "stop",
             description = "Takes a last checkpoint and publishes its output. With --dir, then ends all nodes, even if"
                     + " that failed.")
-    void stopCluster(
+    int stopCluster(
             @Mixin ClusterTarget target,
             @Option(
                             names = "--timeout",
@@ -80,7 +80,7 @@ public final class ClusterCommand {
             System.out.printf(
                     "The job stopped at checkpoint %s.%n",
                     target.createClient().stopJob(timeout).lastCheckpoint());
-            return;
+            return 0;
         }
         LocalCluster.StopResult result = cluster.stopCluster(timeout);
         if (result.lastCheckpoint() != null) {
@@ -88,5 +88,6 @@ public final class ClusterCommand {
         } else {
             System.err.printf("The cluster stopped without a last checkpoint: %s%n", result.reason());
         }
+        return result.hasInterruptedJob() ? 1 : 0;
     }
 }

@@ -10,6 +10,7 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -98,6 +99,7 @@ public final class StatusCommand implements Callable<Integer> {
                                     Math.round(100 * task.busyFraction())));
         }
         status.incidents().stream()
+                .sorted(Comparator.comparingLong(Incident::epochMillis))
                 .skip(Math.max(0, status.incidents().size() - MAX_INCIDENT_COUNT))
                 .forEach(incident -> printField("Incident", formatIncident(incident)));
         printNodes(status);
@@ -105,20 +107,23 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static void printNodes(StatusResponse status) {
         for (var coordinator : status.coordinators()) {
-            printField(coordinator.name(), formatLiveness(coordinator.isAlive()));
+            printField(coordinator.name(), formatLiveness(coordinator.isAlive(), coordinator.isUnknown()));
         }
         for (var worker : status.workers()) {
             printField(
                     worker.name(),
                     "%s, %d tasks  %s"
-                            .formatted(formatLiveness(worker.isAlive()), worker.taskCount(), worker.waitReason()));
+                            .formatted(
+                                    formatLiveness(worker.isAlive(), worker.isUnknown()),
+                                    worker.taskCount(),
+                                    worker.waitReason()));
         }
         for (var node : status.storageNodes()) {
             printField(
                     node.name(),
                     "%s, %d shards, %d lagging  %s"
                             .formatted(
-                                    formatLiveness(node.isAlive()),
+                                    formatLiveness(node.isAlive(), node.isUnknown()),
                                     node.shardCount(),
                                     node.laggingShardCount(),
                                     node.diskFailure()));
@@ -161,8 +166,8 @@ public final class StatusCommand implements Callable<Integer> {
         return millis < 10_000 ? millis + " ms" : millis / 1000 + " s";
     }
 
-    private static String formatLiveness(boolean isAlive) {
-        return isAlive ? "alive" : "unreachable";
+    private static String formatLiveness(boolean isAlive, boolean isUnknown) {
+        return isAlive ? "alive" : isUnknown ? "unknown" : "unreachable";
     }
 
     private static void printField(String label, String value) {

@@ -4,6 +4,7 @@ import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
+import io.keylane.coordinator.admin.JobState;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.Role;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -186,8 +188,13 @@ public final class LocalCluster {
         }
     }
 
-    /** How a cluster ended. {@code lastCheckpoint} is null if it took no last checkpoint, for {@code reason}. */
-    public record StopResult(@Nullable String lastCheckpoint, String reason) {}
+    /**
+     * How a cluster ended.
+     *
+     * @param lastCheckpoint null if it took no last checkpoint, for {@code reason}
+     * @param hasInterruptedJob whether a job that may have been running ended without one
+     */
+    public record StopResult(@Nullable String lastCheckpoint, String reason, boolean hasInterruptedJob) {}
 
     /** Tries to take and publish a last checkpoint within {@code timeout}, then ends all nodes in any case. */
     public StopResult stopCluster(Duration timeout) {
@@ -205,7 +212,8 @@ public final class LocalCluster {
             long liveCount =
                     liveNodes.stream().filter(node -> node.role() == role).count();
             if (liveCount < (role == Role.WORKER ? 1 : 2)) {
-                return new StopResult(null, "%d %s nodes were running".formatted(liveCount, role));
+                return new StopResult(
+                        null, "%d %s nodes were running".formatted(liveCount, role), mayHaveRunningJob(liveNodes));
             }
         }
         try {
@@ -222,12 +230,27 @@ public final class LocalCluster {
                     .toList();
             // One job's failure does not cut the last checkpoint of another short.
             CompletableFuture.allOf(stops.toArray(CompletableFuture[]::new)).join();
-            return new StopResult(stops.stream().map(CompletableFuture::join).collect(Collectors.joining(", ")), "");
+            return new StopResult(
+                    stops.stream().map(CompletableFuture::join).collect(Collectors.joining(", ")), "", false);
         } catch (CompletionException exception) {
             return new StopResult(
                     null,
                     String.valueOf(Objects.requireNonNullElse(exception.getCause(), exception)
-                            .getMessage()));
+                            .getMessage()),
+                    mayHaveRunningJob(liveNodes));
+        }
+    }
+
+    private boolean mayHaveRunningJob(List<LocalNode> liveNodes) {
+        if (liveNodes.stream().filter(node -> node.role() == Role.COORDINATOR).count() < 2) {
+            return !liveNodes.isEmpty();
+        }
+        Set<JobState> haltedStates = Set.of(JobState.STOPPED, JobState.FAILED, JobState.FINISHED);
+        try {
+            return !createClient(null).describeCluster().jobs().stream()
+                    .allMatch(job -> haltedStates.contains(job.jobState()));
+        } catch (ClusterUnavailableException exception) {
+            return true;
         }
     }
 

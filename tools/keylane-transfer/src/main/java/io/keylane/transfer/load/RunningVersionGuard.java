@@ -21,7 +21,7 @@ public final class RunningVersionGuard {
             return;
         }
         StatusResponse status = client.getStatus();
-        if (status.workers().stream().noneMatch(StatusResponse.WorkerStatus::isAlive)
+        if (status.workers().stream().noneMatch(StatusResponse.WorkerStatus::isPossiblyAlive)
                 || (status.lastCheckpoint() == null && status.jobState() != JobState.RUNNING)) {
             return;
         }

@@ -67,7 +67,7 @@ public final class StateExporter {
         Polling.waitUntil(PUBLICATION_TIMEOUT, () -> {
             StatusResponse status = client.getStatus();
             return status.publishedEpoch() >= epoch
-                    || status.workers().stream().noneMatch(StatusResponse.WorkerStatus::isAlive);
+                    || status.workers().stream().noneMatch(StatusResponse.WorkerStatus::isPossiblyAlive);
         });
         OutputResponse output = client.describeOutput();
         if (!output.instanceId().equals(pin.jobInstanceId())) {
