@@ -54,7 +54,8 @@ Now `KeyedOperator.getCursor` is the only position that an invocation or a timer
 longer knows the cursor or the flag. Holding input until the cursor has caught up would remove the difference itself, but an added operator
 needs that input to catch up. `OperatorCursorTest` has the first four cases, and each fails without its fix; `ExportRoundTripTest` has the last.
 
-## Open risk: the checker and future-dated records
+## The checker and future-dated records
 
 On input whose only partition had a record dated 2100 and one in microseconds, `checker verify` reported two merchant windows as
 missing. The fraud job had correctly kept them open, since such records do not move its watermark. No generated workload has them.
+The model [now has that rule](bug-known-37-checker-future-dated-input.md).

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** The sequential model of docs/reference/fraud-job.md for one input partition. */
 public final class PartitionModel {
+    private static final long MAX_EVENT_TIME_LEAD_MS = 600_000;
+
     private final JobParameters parameters;
     private final KeySample sample;
     private final int partition;
@@ -55,7 +57,14 @@ public final class PartitionModel {
         } else {
             merchantModel.addToOtherMerchants(payment);
         }
-        watermark = Math.max(watermark, payment.eventTime() - parameters.maxOutOfOrdernessMs() - 1);
+        if (!isFutureDated(payment.eventTime())) {
+            watermark = Math.max(watermark, payment.eventTime() - parameters.maxOutOfOrdernessMs() - 1);
+        }
+    }
+
+    /** The model's clock stands for the worker's, so an event must not cross the limit between the two runs. */
+    public static boolean isFutureDated(long eventTime) {
+        return eventTime > System.currentTimeMillis() + MAX_EVENT_TIME_LEAD_MS;
     }
 
     /** The state is determined only if no event was late. */

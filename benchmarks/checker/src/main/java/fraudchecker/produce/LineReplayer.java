@@ -3,6 +3,7 @@ package fraudchecker.produce;
 import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.Topics;
 import fraudchecker.model.InvalidRecordException;
+import fraudchecker.model.PartitionModel;
 import fraudchecker.model.PaymentParser;
 import fraudchecker.util.Clocks;
 import fraudchecker.workload.Workload;
@@ -40,8 +41,11 @@ public final class LineReplayer {
                 byte[] key = columns[0].getBytes(StandardCharsets.ISO_8859_1);
                 byte[] value = columns[1].getBytes(StandardCharsets.ISO_8859_1);
                 try {
-                    maxEventTime = Math.max(
-                            maxEventTime, PaymentParser.parsePayment(key, value).eventTime());
+                    long eventTime = PaymentParser.parsePayment(key, value).eventTime();
+                    // Closing events after a future-dated one would not advance the watermark either.
+                    if (!PartitionModel.isFutureDated(eventTime)) {
+                        maxEventTime = Math.max(maxEventTime, eventTime);
+                    }
                 } catch (InvalidRecordException exception) {
                     invalidRecordCount++;
                 }

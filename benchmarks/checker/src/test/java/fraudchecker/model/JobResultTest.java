@@ -60,6 +60,25 @@ class JobResultTest {
     }
 
     @Test
+    void appliesFutureDatedEventWithoutAdvancingWatermark() {
+        long nowMillis = System.currentTimeMillis();
+        fixture.applyPurchase("a", 1, 0);
+        fixture.applyPurchase("b", 1, 110);
+        assertEquals(
+                3,
+                fixture.applyPurchase("in-11-minutes", 1, nowMillis + 660_000).sequence());
+        fixture.applyPurchase("c", 1, 150);
+        assertEquals(
+                List.of(new MerchantWindow("merchant", 0, 1, 1, 0, 1)),
+                fixture.getResult().getClosedWindows());
+        assertEquals(0, fixture.getResult().getLateEventCount());
+
+        fixture.applyPurchase("in-9-minutes", 1, nowMillis + 540_000);
+        assertEquals(nowMillis + 540_000 - 11, fixture.model.getWatermark());
+        assertEquals(2, fixture.getResult().getClosedWindows().size());
+    }
+
+    @Test
     void marksLateEventAfterRetentionAsNondeterministic() {
         List<Boolean> flags = new ArrayList<>();
         PartitionModel model =
