@@ -14,6 +14,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RescaleTest {
     private static final int KEY_GROUP_COUNT = 16;
@@ -163,8 +165,16 @@ final class RescaleTest {
 
     @Test
     void keepsAssignmentBelowSaturation() {
-        runWithLoad(300, 0.55, second -> 5);
+        runWithLoad(300, 0.59, second -> 5);
         assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @ParameterizedTest(name = "utilization={0}")
+    @ValueSource(doubles = {0.61, 0.7})
+    void changesAssignmentOnceAboveSaturation(double utilization) {
+        runWithLoad(300, utilization, second -> 5);
+        assertThat(getAttempt()).isEqualTo(2);
+        assertThat(countKeyGroupsOfOwner(5)).isOne();
     }
 
     @Test
