@@ -84,7 +84,14 @@ public final class WorkerConfiguration {
             "128MiB",
             "The state cache, which is divided equally among the tasks.",
             SettingParsers.createByteSizeParser("64KiB", "1TiB"));
-
+    public static final Setting<Long> PENDING_RECORD_BUFFER = createBufferSetting(
+            "worker.pending-record-buffer",
+            DEFAULT_LIMITS.pendingRecordBytes(),
+            "The most unfinished records of one task, above which its input pauses. A small heap lowers it. For fault tests.");
+    public static final Setting<Long> EPOCH_BUFFER = createBufferSetting(
+            "worker.epoch-buffer",
+            DEFAULT_LIMITS.epochBytes(),
+            "The most writes and output of one task and epoch, above which the task pauses and requests a checkpoint. For fault tests.");
     public static final Setting<Long> OUTPUT_BUFFER = createBufferSetting(
             "worker.output-buffer",
             PublisherSettings.DEFAULT.maxUnpublishedBytes(),
@@ -138,6 +145,8 @@ public final class WorkerConfiguration {
             THREADS,
             WARM_UP,
             STATE_CACHE,
+            PENDING_RECORD_BUFFER,
+            EPOCH_BUFFER,
             OUTPUT_BUFFER,
             TIMER_RATE,
             MAX_READS_IN_FLIGHT,
@@ -182,8 +191,8 @@ public final class WorkerConfiguration {
         long heapBytes = Runtime.getRuntime().maxMemory();
         var taskLimits = new TaskLimits(
                 cacheBytes / taskCount,
-                Math.min(DEFAULT_LIMITS.pendingRecordBytes(), heapBytes / HEAP_BYTES_PER_PENDING_BYTE / taskCount),
-                DEFAULT_LIMITS.epochBytes(),
+                Math.min(configuration.get(PENDING_RECORD_BUFFER), heapBytes / HEAP_BYTES_PER_PENDING_BYTE / taskCount),
+                configuration.get(EPOCH_BUFFER),
                 DEFAULT_LIMITS.outputCreditBytes(),
                 configuration.get(TIMER_RATE),
                 configuration.get(BATCH_DELAY).toNanos(),

@@ -48,6 +48,10 @@ public final class ChaosCommand implements Subcommand {
             "30s",
             "worker.state-cache",
             "8MiB",
+            "worker.pending-record-buffer",
+            "2MiB",
+            "worker.epoch-buffer",
+            "2MiB",
             "worker.output-buffer",
             "8MiB",
             "coordinator.shard-move-delay",
@@ -176,22 +180,31 @@ public final class ChaosCommand implements Subcommand {
             return runPlan(createChaosPlan(duration), directoryPath, scenario, List.of(), List.of());
         }
         GapScenario scenario = new GapScenario(seed, gapRepetitionCount, faultTypes);
-        RunPlan plan = createMeasuredPlan("fraud", GAP_EVENTS_PER_SECOND, scenario.getMaxDuration(), Map.of());
+        RunPlan plan =
+                createMeasuredPlan("fraud", GAP_EVENTS_PER_SECOND, scenario.getMaxDuration(), Map.of(), Map.of());
         return runPlan(plan, directoryPath, scenario, scenario.getMeasurements(), List.of());
     }
 
     /** The cases with equal settings share a cluster. */
     private int runCases() throws Exception {
-        Map<Map<String, String>, List<FaultCase>> groups = listCases().stream()
-                .collect(Collectors.groupingBy(FaultCase::getSettings, LinkedHashMap::new, Collectors.toList()));
+        Map<List<Map<String, String>>, List<FaultCase>> groups = listCases().stream()
+                .collect(Collectors.groupingBy(
+                        faultCase -> List.of(faultCase.getSettings(), faultCase.getKafkaProperties()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
         int exitCode = 0;
-        for (var group : groups.entrySet()) {
-            CaseScenario scenario = new CaseScenario(group.getValue(), Duration.ofSeconds(seconds));
+        for (List<FaultCase> group : groups.values()) {
+            FaultCase firstCase = group.get(0);
+            CaseScenario scenario = new CaseScenario(group, Duration.ofSeconds(seconds));
             RunPlan plan = createMeasuredPlan(
-                    ProbedFraudJob.NAME, CASE_EVENTS_PER_SECOND, scenario.getMaxDuration(), group.getKey());
+                    ProbedFraudJob.NAME,
+                    CASE_EVENTS_PER_SECOND,
+                    scenario.getMaxDuration(),
+                    firstCase.getSettings(),
+                    firstCase.getKafkaProperties());
             Path path = directoryPath == null || groups.size() == 1
                     ? directoryPath
-                    : directoryPath.resolve(group.getValue().get(0).toString());
+                    : directoryPath.resolve(firstCase.toString());
             exitCode |= runPlan(plan, path, scenario, List.of(), scenario.getResults());
         }
         return exitCode;
@@ -228,12 +241,16 @@ public final class ChaosCommand implements Subcommand {
     }
 
     private RunPlan createMeasuredPlan(
-            String jobName, long defaultEventsPerSecond, Duration duration, Map<String, String> settings) {
+            String jobName,
+            long defaultEventsPerSecond,
+            Duration duration,
+            Map<String, String> settings,
+            Map<String, String> kafkaProperties) {
         return new RunPlan(
                 seed,
                 jobName,
                 usesTransactions,
-                Map.of(),
+                kafkaProperties,
                 "faults",
                 Objects.requireNonNullElse(eventsPerSecond, defaultEventsPerSecond),
                 duration,

@@ -12,20 +12,40 @@ import io.keylane.launcher.process.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A broker fails without closing its connections, and workers then take over each other's input and output. */
 final class BrokerCases {
     private static final long MAX_MARKER_MILLIS = 4000;
+
+    /** Kafka itself needs longer after a failover than with the recommended properties. */
+    static final Map<String, String> UNTUNED_PROPERTIES =
+            Map.of("request.timeout.ms", Long.toString(MAX_MARKER_MILLIS), "replica.fetch.backoff.ms", "1000");
+
     private static final long MAX_RESUMPTION_MILLIS = 2000;
+
+    /** The status reports a delay of 3 s, which starts at a checkpoint and must last until the next poll. */
+    private static final long MAX_UNREPORTED_GAP_MILLIS = 3500;
+
     private static final Duration OUTAGE_DURATION = Duration.ofSeconds(25);
 
     private BrokerCases() {}
 
     /** The broker also leads a third of the output partitions. */
     static void failInputLeader(Trial trial, KafkaUnderTest.BrokerFault fault) throws Exception {
+        failInputLeader(trial, fault, 0);
+    }
+
+    /** No client can end a transaction before the coordinator's request to the faulty broker has timed out. */
+    static void failUntunedInputLeader(Trial trial, KafkaUnderTest.BrokerFault fault) throws Exception {
+        failInputLeader(trial, fault, MAX_MARKER_MILLIS);
+    }
+
+    private static void failInputLeader(Trial trial, KafkaUnderTest.BrokerFault fault, long maxMarkerMillis)
+            throws Exception {
         KafkaUnderTest kafka = trial.getSystem().getKafka();
         int brokerId = kafka.findLeader(kafka.getTopics().getPayments());
-        failBroker(trial, brokerId, fault);
+        failBroker(trial, brokerId, fault, maxMarkerMillis);
         killWorker(trial);
         kafka.endFault(brokerId, fault);
     }
@@ -34,7 +54,7 @@ final class BrokerCases {
     static void deposeProgressLeader(Trial trial) throws Exception {
         KafkaUnderTest kafka = trial.getSystem().getKafka();
         int brokerId = kafka.findLeader(kafka.getTopics().prefix() + ProbedFraudJob.PROGRESS_TOPIC);
-        failBroker(trial, brokerId, KafkaUnderTest.BrokerFault.DEPOSED);
+        failBroker(trial, brokerId, KafkaUnderTest.BrokerFault.DEPOSED, 0);
         killWorker(trial);
         for (String name : trial.getSystem().getNodeNames(Role.WORKER)) {
             if (!name.equals(trial.getWorkerName())) {
@@ -65,7 +85,8 @@ final class BrokerCases {
         trial.requireGap(failoverMillis + MAX_RESUMPTION_MILLIS);
     }
 
-    private static void failBroker(Trial trial, int brokerId, KafkaUnderTest.BrokerFault fault) throws Exception {
+    private static void failBroker(Trial trial, int brokerId, KafkaUnderTest.BrokerFault fault, long maxMarkerMillis)
+            throws Exception {
         KafkaUnderTest kafka = trial.getSystem().getKafka();
         long startMillis = trial.getElapsedMillis();
         kafka.startFault(brokerId, fault);
@@ -73,13 +94,15 @@ final class BrokerCases {
         long failoverMillis = trial.getElapsedMillis() - startMillis;
         kafka.waitForMarkers();
         long markerMillis = trial.getElapsedMillis() - startMillis - failoverMillis;
-        long allowedMarkerMillis = Math.min(markerMillis, MAX_MARKER_MILLIS);
+        long allowedMarkerMillis = Math.min(markerMillis, maxMarkerMillis);
         trial.logEvent("Kafka had new leaders after %d ms, and ended its transactions %d ms later"
                 .formatted(failoverMillis, markerMillis));
         Polling.sleepFor(Duration.ofSeconds(10));
         if (fault == KafkaUnderTest.BrokerFault.DEPOSED) {
             // It serves until the failover, which therefore adds nothing to the gap.
             requireGapAfterFailover(trial, allowedMarkerMillis);
+            trial.requireFindingForGap(
+                    MAX_UNREPORTED_GAP_MILLIS, Finding.Cause.OUTPUT_DELAYED, Finding.Cause.CONNECTOR_UNREACHABLE);
         } else {
             requireGapAfterFailover(trial, failoverMillis + allowedMarkerMillis);
             trial.requireFinding(List.of(), Finding.Cause.OUTPUT_DELAYED, Finding.Cause.CONNECTOR_UNREACHABLE);

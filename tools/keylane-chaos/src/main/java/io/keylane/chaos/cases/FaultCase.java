@@ -11,6 +11,7 @@ import java.util.Map;
 public enum FaultCase {
     THROTTLED_WORKER(WorkerCases::throttleWorker),
     STARVED_WORKER(WorkerCases::starveWorker),
+    SEVERELY_STARVED_WORKER(WorkerCases::starveWorkerSeverely),
     FLAPPING_WORKER(WorkerCases::pauseWorkerRepeatedly),
     KILLED_WORKER(WorkerCases::killWorker),
     EQUALLY_SLOW_WORKERS(WorkerCases::throttleAllWorkers),
@@ -27,6 +28,8 @@ public enum FaultCase {
     PAUSED_BROKER(trial -> BrokerCases.failInputLeader(trial, KafkaUnderTest.BrokerFault.PAUSED)),
     DEPOSED_INPUT_LEADER(trial -> BrokerCases.failInputLeader(trial, KafkaUnderTest.BrokerFault.DEPOSED)),
     DEPOSED_PROGRESS_LEADER(BrokerCases::deposeProgressLeader),
+    PAUSED_UNTUNED_BROKER(trial -> BrokerCases.failUntunedInputLeader(trial, KafkaUnderTest.BrokerFault.PAUSED)),
+    DEPOSED_UNTUNED_BROKER(trial -> BrokerCases.failUntunedInputLeader(trial, KafkaUnderTest.BrokerFault.DEPOSED)),
     KAFKA_OUTAGE(BrokerCases::pauseAllBrokers),
     ZONE_CUT(NetworkCases::cutZone),
     REBOOTED_STORAGE_NODE(ShardMoveCases::rebootNode),
@@ -65,6 +68,14 @@ public enum FaultCase {
             case WIPED_STORAGE_NODE -> Map.of("storage.log-flush-size", "32MiB", "storage.log-retention-size", "4MiB");
             case FLIPPED_BITS, DIVERGENT_REPLICA ->
                 Map.of("storage.log-flush-size", "8MiB", "storage.scrub-interval", "20s");
+            default -> Map.of();
+        };
+    }
+
+    /** Returns the properties in which the case needs the brokers to differ from the recommended ones. */
+    public Map<String, String> getKafkaProperties() {
+        return switch (this) {
+            case PAUSED_UNTUNED_BROKER, DEPOSED_UNTUNED_BROKER -> BrokerCases.UNTUNED_PROPERTIES;
             default -> Map.of();
         };
     }

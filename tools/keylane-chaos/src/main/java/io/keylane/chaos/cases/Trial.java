@@ -125,6 +125,16 @@ final class Trial {
                 isReported);
     }
 
+    /** Requires that the status has reported one of {@code causes} so far, unless no gap has exceeded {@code maxMillis}. */
+    void requireFindingForGap(long maxMillis, Finding.Cause... causes) {
+        if (Stream.of(causes).anyMatch(reportedNodes::containsKey)) {
+            requireFinding(List.of(), causes);
+        } else {
+            long gapMillis = findLongestGapMillis(startEpochMillis, System.currentTimeMillis());
+            requireAtMost("output gap in ms that status does not report", status -> gapMillis, () -> maxMillis);
+        }
+    }
+
     /** Limits the gaps that have started since the start of the case. */
     void requireGap(long maxMillis) {
         long endEpochMillis = System.currentTimeMillis();
@@ -153,16 +163,25 @@ final class Trial {
 
     /** Limits the p99 of the events that were sent from {@code delay} after the start of the case until now. */
     void requireLatency(Duration delay, LongUnaryOperator maxMillisByNormalMillis) {
-        long endEpochMillis = System.currentTimeMillis();
+        requireLatency(delay, Duration.ofMillis(getElapsedMillis()), maxMillisByNormalMillis);
+    }
+
+    /** Limits the p99 of the events that were sent between two times since the start of the case. */
+    void requireLatency(Duration start, Duration end, LongUnaryOperator maxMillisByNormalMillis) {
         requireAtMost(
-                "p99 in ms after %d s".formatted(delay.toSeconds()),
-                status -> context.latencies().computeP99Millis(startEpochMillis + delay.toMillis(), endEpochMillis),
+                "p99 in ms from %d to %d s".formatted(start.toSeconds(), end.toSeconds()),
+                status -> context.latencies()
+                        .computeP99Millis(startEpochMillis + start.toMillis(), startEpochMillis + end.toMillis()),
                 () -> maxMillisByNormalMillis.applyAsLong(computeNormalP99Millis()));
     }
 
-    /** The p99 is normal within 1.2 times that before the case, or within the product's target. */
     void requireNormalLatency(Duration delay) {
-        requireLatency(delay, normalMillis -> Math.max(TARGET_P99_MILLIS, normalMillis * 6 / 5));
+        requireLatency(delay, Trial::computeMaxNormalMillis);
+    }
+
+    /** The p99 is normal within 1.2 times that before the case, or within the product's target. */
+    static long computeMaxNormalMillis(long normalMillis) {
+        return Math.max(TARGET_P99_MILLIS, normalMillis * 6 / 5);
     }
 
     void requireAttempts(int maxCount) {

@@ -18,6 +18,7 @@ import java.util.Set;
 final class WorkerCases {
     private static final String CACHE_METRIC = "keylane_task_cache_bytes";
     private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(90);
+    private static final Duration RECOVERY_WINDOW_END = Duration.ofSeconds(45);
     private static final Duration FLAPPING_DURATION = Duration.ofSeconds(60);
 
     /** Longer than {@code coordinator.failure-timeout}. */
@@ -33,8 +34,15 @@ final class WorkerCases {
 
     /** At a low rate, the remaining CPU time suffices, so the status need not report anything. */
     static void starveWorker(Trial trial) throws IOException {
-        CpuFaults.starveProcess(trial.getSystem().getProcess(trial.getWorkerName()), SLOWDOWN_DURATION);
+        CpuFaults.starveProcess(trial.getSystem().getProcess(trial.getWorkerName()), 2, SLOWDOWN_DURATION);
         requireLatencyRecovery(trial);
+    }
+
+    /** The remaining CPU time suffices at no rate, so the job recovers only through an exclusion. */
+    static void starveWorkerSeverely(Trial trial) throws IOException {
+        CpuFaults.starveProcess(trial.getSystem().getProcess(trial.getWorkerName()), 60, SLOWDOWN_DURATION);
+        requireLatencyRecovery(trial);
+        trial.requireFinding(List.of(trial.getWorkerName()), Finding.Cause.WORKER_EXCLUDED);
     }
 
     static void pauseWorkerRepeatedly(Trial trial) throws Exception {
@@ -103,7 +111,10 @@ final class WorkerCases {
                 2 * retainedCount > initialCount);
     }
 
+    /** The short windows keep the normal end of a long slowdown from diluting the p99 of a late recovery. */
     private static void requireLatencyRecovery(Trial trial) {
+        trial.requireLatency(Duration.ofSeconds(15), RECOVERY_WINDOW_END, normalMillis -> 1000);
+        trial.requireLatency(Duration.ofSeconds(30), RECOVERY_WINDOW_END, Trial::computeMaxNormalMillis);
         trial.requireLatency(Duration.ofSeconds(15), normalMillis -> 1000);
         trial.requireNormalLatency(Duration.ofSeconds(30));
     }

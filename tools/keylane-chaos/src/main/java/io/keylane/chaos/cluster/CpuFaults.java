@@ -40,13 +40,13 @@ public final class CpuFaults {
         shell.onExit().join();
     }
 
-    /** Confines {@code process} to one core, which two busy loops share. */
-    public static void starveProcess(ProcessIdentity process, Duration duration) throws IOException {
+    /** Confines {@code process} to one core, which {@code busyLoopCount} busy loops share. */
+    public static void starveProcess(ProcessIdentity process, int busyLoopCount, Duration duration) throws IOException {
         String allowedCores = Files.readString(Path.of("/proc/self/status"))
                 .replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
         String core = allowedCores.replaceFirst("\\D.*", "");
         Signals.runShellCommand("taskset -a -p -c %s %d >/dev/null".formatted(core, process.pid()));
-        runProcesses(List.of("taskset", "-c", core, "sh", "-c", BUSY_LOOP), 2, duration);
+        runProcesses(List.of("taskset", "-c", core, "sh", "-c", BUSY_LOOP), busyLoopCount, duration);
         Signals.runShellCommand("taskset -a -p -c %s %d >/dev/null".formatted(allowedCores, process.pid()));
     }
 
