@@ -9,6 +9,7 @@ import io.keylane.simulation.cluster.StoreConfiguration;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.simulation.fault.Fault;
 import io.keylane.simulation.fault.FaultInjector;
+import io.keylane.simulation.fault.LogLoss;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class RandomRun {
     private static final int STORE_STEP_COUNT = 120;
 
     private static final int STEPS_PER_STORE_RESTART = 12;
+    private static final int STEPS_PER_LOG_LOSS = 15;
 
     /** Tiny budgets allow one record per checkpoint. A longer backlog would only lengthen the run after the faults. */
     private static final int MAX_BACKLOG_COUNT = 20;
@@ -37,15 +39,20 @@ public final class RandomRun {
 
     /** Returns a hash of the run's events. Throws an {@link AssertionError} if a promise is broken. */
     public static long runSeed(long seed) {
-        return runCluster(seed, false).getSimulation().getTraceHash();
+        return runCluster(seed, false, false).getSimulation().getTraceHash();
     }
 
     /** Runs with the production store instead of the in-memory one, and returns the recovered cluster. */
     public static TestCluster runStoreSeed(long seed) {
-        return runCluster(seed, true);
+        return runCluster(seed, true, false);
     }
 
-    private static TestCluster runCluster(long seed, boolean usesProductionStore) {
+    /** Also loses committed entries of the coordinators' log, between the other faults. */
+    public static void runLogLossSeed(long seed) {
+        runCluster(seed, false, true);
+    }
+
+    private static TestCluster runCluster(long seed, boolean usesProductionStore, boolean losesLog) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
@@ -64,7 +71,7 @@ public final class RandomRun {
         int maxRecordCount = chooseOne(random, 2, 8);
         // In a third of the runs, the partitions end one after another while the faults go on.
         SplittableRandom endRandom = new SplittableRandom(seed);
-        boolean isBounded = endRandom.nextInt(3) == 0;
+        boolean isBounded = endRandom.nextInt(3) == 0 && !losesLog;
         LOG.info("seed={} faults={} {}", seed, faults, cluster.getConfiguration());
 
         cluster.startHosts();
@@ -84,6 +91,11 @@ public final class RandomRun {
             cluster.checkMemory();
             if (usesProductionStore && random.nextInt(STEPS_PER_STORE_RESTART) == 0) {
                 restartStorageNode(cluster, random);
+            }
+            if (losesLog && step % STEPS_PER_LOG_LOSS == STEPS_PER_LOG_LOSS - 1) {
+                injector.cancelScheduledFaults();
+                cluster.waitUntil(() -> !injector.hasActiveFault(), "the faults have ended");
+                LogLoss.loseEntries(cluster, random);
             }
             if (random.nextDouble() < faultProbability) {
                 injector.scheduleFault(faults.get(random.nextInt(faults.size())));

@@ -8,11 +8,17 @@ import org.junit.jupiter.api.Test;
 
 class RandomSimulationTest {
     private static final int SEED_COUNT = 1000;
+    private static final int LOG_LOSS_SEED_COUNT = 200;
     private static final int REPLAYED_SEED_COUNT = 30;
 
     @Test
     void keepsPromisesUnderRandomFaults() {
         Seeds.runSeeds(SEED_COUNT, RandomRun::runSeed);
+    }
+
+    @Test
+    void keepsPromisesWhenCoordinatorsLoseLogEntries() {
+        Seeds.runSeeds(LOG_LOSS_SEED_COUNT, RandomRun::runLogLossSeed);
     }
 
     @Test

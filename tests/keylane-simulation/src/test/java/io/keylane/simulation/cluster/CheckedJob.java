@@ -2,12 +2,15 @@ package io.keylane.simulation.cluster;
 
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.ImportNames;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.engine.model.InputGenerator;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.model.InputRecord;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.SimulatedService;
 import io.keylane.simulation.check.PromiseChecker;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** One job of a cluster, with its own source, destination and {@link PromiseChecker}. */
@@ -24,6 +27,7 @@ public final class CheckedJob {
     boolean isSuspended;
 
     private final PromiseChecker checker;
+    private boolean isRestoring;
     private final TestCluster cluster;
 
     CheckedJob(TestCluster cluster, String name, SimulatedDestination destination) {
@@ -37,11 +41,38 @@ public final class CheckedJob {
             if (command.jobName().equals(name)
                     || (command.change() instanceof Change.FinishImport
                             && ImportNames.toJobName(command.jobName()).equals(name))) {
-                checker.checkRevision(cluster.getLog().getCommittedState().findJob(name));
+                checkRevision(command.change());
             }
         });
         destination.setReader(checker::checkVisibleOutputs);
         cluster.getNetwork().addInterceptor(checker);
+    }
+
+    /** Announces that the log has lost entries. Until it has the checker's revision again, no checkpoint may complete. */
+    public void expectRestoration() {
+        isRestoring = !isRestored();
+    }
+
+    public boolean isRestoring() {
+        return isRestoring;
+    }
+
+    private boolean isRestored() {
+        JobRecord job = cluster.getLog().getCommittedState().findJob(name);
+        JobRecord expected = Objects.requireNonNull(checker.findJob());
+        return job != null
+                && job.instanceId().equals(expected.instanceId())
+                && job.getCompleted().equals(expected.getCompleted())
+                && job.attempt().number() >= expected.attempt().number()
+                && job.placement().version() >= expected.placement().version()
+                && job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST;
+    }
+
+    private void checkRevision(Change change) {
+        isRestoring = isRestoring && !(change instanceof Change.CompleteCheckpoint) && !isRestored();
+        if (!isRestoring) {
+            checker.checkRevision(cluster.getLog().getCommittedState().findJob(name));
+        }
     }
 
     public PromiseChecker getChecker() {
