@@ -157,7 +157,7 @@ public final class StorageNode implements MessageHandler {
         } else if (backups != null && message instanceof BackupMessage backup) {
             backups.handleMessage(senderName, backup);
         } else if (service != null && message instanceof ScrubMessage scrub) {
-            service.getScrubber().handleMessage(senderName, scrub);
+            service.handleScrubMessage(senderName, scrub);
         } else if (service != null && message instanceof RunMessage runMessage) {
             service.handleRunMessage(senderName, runMessage);
         } else if (service != null

@@ -14,6 +14,7 @@ import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.RunMessage.Purpose;
+import io.keylane.protocol.message.ScrubMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
@@ -97,6 +98,13 @@ final class StorageService {
     void handleRepairMessage(String senderName, RepairMessage message) {
         if (!deletedJobs.containsKey(message.jobId())) {
             getOrCreateJob(message.jobId()).repair.handleMessage(senderName, message);
+        }
+    }
+
+    void handleScrubMessage(String senderName, ScrubMessage message) {
+        scrubber.handleMessage(senderName, message);
+        if (message instanceof ScrubMessage.DigestResponse response) {
+            jobs.values().forEach(job -> job.repair.handleDigest(senderName, response));
         }
     }
 

@@ -3,8 +3,6 @@ package io.keylane.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
@@ -142,22 +140,84 @@ final class ScrubTest {
         verifyOnlyRepairedNode("c");
     }
 
-    /** Expected to fail: a repair copies each shard from one peer, without a comparison with the other. */
-    @Test
-    void repairsFromCorrectPeerBeforeScrubHasFoundDivergentOne() {
-        List<Throwable> mismatches = new ArrayList<>();
-        for (String divergentName : List.of("a", "b")) {
-            startJob(1 << 20);
-            plantEntry(divergentName, "key", "value", false);
-            cluster.replaceDisk("c", new SimulatedDisk());
-            cluster.waitUntilHealthy();
-            cluster.runFor(15_000);
-            mismatches.add(catchThrowable(() -> job.verifyNode("c")));
-        }
+    /** Nothing shows which of two replicas is correct, so the operator decides. */
+    @ParameterizedTest
+    @CsvSource({"a, b", "b, a"})
+    void copiesNeitherOfTwoDifferentReplicasUntilFaultyNodeIsStopped(String divergentName, String correctName) {
+        startJob(1 << 20);
+        plantEntry(divergentName, "key", "value", false);
+        cluster.replaceDisk("c", new SimulatedDisk());
+        job.runEpochs(1000);
 
-        assertThat(mismatches).containsNull();
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(mismatches).containsOnlyNulls());
+        job.verifyNode(correctName);
+        assertThat(cluster.reports.get("c").jobs().get(0).laggingShards()).containsExactly(0);
+        assertThat(getReports()).flatMap(ScrubReport::divergentShards).containsExactly("shard 0 of job 1");
+
+        cluster.cutPower(divergentName);
+        job.runEpochs(10);
+        job.verifyNode("c");
+        cluster.replaceDisk(divergentName, new SimulatedDisk());
+        cluster.waitUntilHealthy();
+        StorageCluster.REPLICAS.forEach(job::verifyNode);
+        assertThat(getReports()).flatMap(ScrubReport::divergentShards).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c"})
+    void movesEntriesOfMajorityBeforeScrubHasFoundDivergentReplica(String divergentName) {
+        startJob(1 << 20);
+        plantEntry(divergentName, "key", "value", false);
+        List<ShardMove> moves = List.of(new ShardMove(0, 2, 3, false));
+        job.state.placement = StorageCluster.createPlacement(2, SHARD_COUNT, List.of(0, 1, 2), moves);
+        job.receivers = StorageCluster.NODES;
+        job.runEpochs(100);
+
+        assertThat(job.probe.scanShard("d", job.state.completed, false, 0)).isEqualTo(job.copyEntries(0));
+    }
+
+    @Test
+    void keepsCorrectReplicaThatWasDownDuringCopyOfDivergentOne() {
+        startJob(1 << 20);
+        plantEntry("a", "key", "value", false);
+        cluster.cutPower("b");
+        cluster.replaceDisk("c", new SimulatedDisk());
+        cluster.waitUntilHealthy();
+        cluster.restartNode("c");
+        cluster.restartNode("b");
+        cluster.runFor(15_000);
+
+        job.verifyNode("b");
+        assertThat(getReports()).flatMap(ScrubReport::divergentShards).contains("shard 0 of job 1");
+    }
+
+    @Test
+    void countsUnverifiedCopyOnceAllReplicasHaveAgreed() {
+        startJob(1 << 20);
+        cluster.cutPower("b");
+        cluster.replaceDisk("c", new SimulatedDisk());
+        cluster.waitUntilHealthy();
+        assertThat(cluster.disks.get("c").getStore().isUnverified(STORE_SHARD)).isTrue();
+        cluster.restartNode("b");
+        cluster.runFor(15_000);
+
+        plantEntry("b", "key", "value", false);
+        cluster.runFor(15_000);
+
+        verifyOnlyRepairedNode("b");
+    }
+
+    @Test
+    void showsDivergenceInDigestsOfPinnedCheckpoint() {
+        startJob(1 << 20);
+        plantEntry("a", job.copyEntries(0).lastKey(), "changed", false);
+        job.state.pins = List.of(job.state.completed);
+        cluster.runFor(200);
+
+        List<Long> digests = StorageCluster.REPLICAS.stream()
+                .map(name -> job.probe.readPinnedDigest(name, job.state.completed, 0))
+                .toList();
+
+        assertThat(digests.get(1)).isEqualTo(digests.get(2)).isNotEqualTo(digests.get(0));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.keylane.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -9,6 +10,9 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.RepairMessage.JobProgress;
+import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
+import io.keylane.protocol.message.RepairMessage.PinnedDigestResponse;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Client;
@@ -47,6 +51,7 @@ final class StorageProbe {
 
     private final StorageCluster cluster;
     private final int jobId;
+    private PinnedDigestResponse digestPage;
     private final SimulatedNode process;
     private final Map<Staging, BitSet> acknowledgedShards = new HashMap<>();
 
@@ -149,6 +154,25 @@ final class StorageProbe {
         }
     }
 
+    /** Returns the sum of the digests of all pages at {@code pin}, as a savepoint computes it. */
+    long readPinnedDigest(String nodeName, CheckpointId pin, int shard) {
+        long checksumSum = 0;
+        byte[] fromKey = new byte[0];
+        do {
+            digestPage = null;
+            process.getTransport()
+                    .sendMessage(
+                            nodeName,
+                            new PinnedDigestRequest(
+                                    jobId, ++nextId, JobProgress.NONE, pin, shard, Long.MIN_VALUE, fromKey));
+            cluster.waitUntil(() -> digestPage != null);
+            assertThat(digestPage.isAvailable()).isTrue();
+            checksumSum += digestPage.checksumSum();
+            fromKey = digestPage.nextKey();
+        } while (fromKey.length > 0);
+        return checksumSum;
+    }
+
     /** Returns the outboxes by epoch, or null if a page is refused or unanswered. */
     SortedMap<Long, String> readOutboxes(String nodeName, int shard, long afterEpoch, CheckpointId through) {
         SortedMap<Long, String> outboxes = new TreeMap<>();
@@ -182,7 +206,9 @@ final class StorageProbe {
             responses.put(missing.requestId(), missing);
             return;
         }
-        if (message instanceof StageResponse response) {
+        if (message instanceof PinnedDigestResponse response) {
+            digestPage = response;
+        } else if (message instanceof StageResponse response) {
             responses.put(response.requestId(), response);
             for (int shard : response.durableShards()) {
                 getAcknowledgedShards(nodeName, response.checkpoint()).set(shard);

@@ -22,4 +22,7 @@ public interface ShardImport {
      * throws a corruption.
      */
     void acceptPage(RunQuery query, RunPage page);
+
+    /** Makes the shard {@link StateStore#isUnverified} in the commit that finishes this import. */
+    void markUnverified();
 }

@@ -40,6 +40,12 @@ public interface StateStore extends AutoCloseable {
     /** Makes a shard whose entries are wrong damaged, also after a restart, and returns when that is durable. */
     void markDivergent(long shard);
 
+    /** Returns whether the shard is a copy of a replica that no other replica has confirmed. Does not block. */
+    boolean isUnverified(long shard);
+
+    /** Ends {@link #isUnverified}, without waiting until that is durable. */
+    void markVerified(long shard);
+
     /**
      * Applies a segment and moves the shard to {@code position}. The store does not keep {@code entries}. It deletes the
      * shard's entries that are expired at the position's watermark: no read returns them, even if a later position has a

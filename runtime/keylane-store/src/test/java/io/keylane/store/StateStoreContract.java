@@ -93,6 +93,25 @@ public abstract class StateStoreContract {
     }
 
     @Test
+    void keepsCopyUnverifiedAfterRestartUntilItIsVerified() {
+        applySegment(1, new Segment().put("a", "1"), true);
+        try (ShardSnapshot snapshot = store.openSnapshot(SHARD)) {
+            ShardImport shardImport = StoreFixtures.openImport(store, 2, snapshot);
+            StoreFixtures.copyParts(snapshot, shardImport, Long.MAX_VALUE);
+            shardImport.markUnverified();
+            store.finishImports(List.of(shardImport));
+        }
+        reopenStore();
+        assertThat(store.isUnverified(2)).isTrue();
+        assertThat(store.isUnverified(SHARD)).isFalse();
+
+        store.markVerified(2);
+        store.deleteShard(SHARD);
+        reopenStore();
+        assertThat(store.isUnverified(2)).isFalse();
+    }
+
+    @Test
     void keepsDivergentShardDamagedUntilItIsDeleted() {
         applySegment(1, new Segment().put("a", "1"), true);
         store.markDivergent(SHARD);

@@ -128,6 +128,32 @@ public sealed interface RepairMessage extends Message {
             @Nullable RunPage page)
             implements RepairMessage {}
 
+    /** A tool asks for the checksum of one page of the entries of {@code shard} that are live at {@code expiryLimit}. */
+    record PinnedDigestRequest(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            CheckpointId pin,
+            int shard,
+            long expiryLimit,
+            byte[] fromKey)
+            implements RepairMessage {}
+
+    /**
+     * @param isAvailable whether the node has an intact snapshot at the pin
+     * @param checksumSum the sum of the entries' checksums, so that the total does not depend on where pages end
+     * @param nextKey the {@code fromKey} of the next page, or empty after the last one
+     */
+    record PinnedDigestResponse(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            boolean isAvailable,
+            boolean isUnverified,
+            long checksumSum,
+            byte[] nextKey)
+            implements RepairMessage {}
+
     /** A tool that restores a savepoint answers snapshot and run requests for {@code shards}, as a peer would. It repeats this. */
     record RestoreOffer(int jobId, long requestId, JobProgress progress, int[] shards) implements RepairMessage {}
 

@@ -64,6 +64,7 @@ public enum Role {
                     Set.of(ADMIN),
                     EditMessage.class,
                     RepairMessage.PinnedRunRequest.class,
+                    RepairMessage.PinnedDigestRequest.class,
                     RepairMessage.RestoreOffer.class),
             new Rule(Set.of(STORAGE, ADMIN), RepairMessage.class, RunMessage.class),
             new Rule(Set.of(WORKER, ADMIN), StorageMessage.class),

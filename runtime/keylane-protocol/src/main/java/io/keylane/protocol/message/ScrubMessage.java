@@ -9,14 +9,25 @@ public sealed interface ScrubMessage extends Message {
      * @param batchId shared by the shards that the initiator compares at once; a new one ends their comparisons
      * @param attempt that of the checkpoint, or else the request is refused: a shard's watermark can fall between attempts
      * @param expiryLimit at least each watermark of the earlier attempts
+     * @param isForCopy whether the sender is copying the shard; the digest then follows the repair rate, and ends no
+     *     other batch
      */
-    record DigestRequest(long batchId, int jobId, int shard, long epoch, int attempt, long expiryLimit)
+    record DigestRequest(
+            long batchId, int jobId, int shard, long epoch, int attempt, long expiryLimit, boolean isForCopy)
             implements ScrubMessage {}
 
-    /** {@code digest} is empty while it is being computed, and if the request {@code isRefused}. It has cost {@code readBytes}. */
-    record DigestResponse(long batchId, boolean isRefused, String digest, int shard, long readBytes)
+    /**
+     * {@code digest} is empty while it is being computed, and if the request {@code isRefused}. It has cost {@code readBytes}.
+     *
+     * @param isUnverified whether the replica is a copy of one that no other replica has confirmed
+     */
+    record DigestResponse(
+            long batchId, boolean isRefused, String digest, int shard, long readBytes, boolean isUnverified)
             implements ScrubMessage {}
 
     /** The other two replicas agree on a digest that differs from the receiver's, so it replaces its replica. */
     record DivergenceNotice(long batchId, int shard) implements ScrubMessage {}
+
+    /** All three replicas have the same digest, so the receiver's is no longer unverified. */
+    record AgreementNotice(long batchId, int shard) implements ScrubMessage {}
 }

@@ -1,6 +1,9 @@
 package io.keylane.storage.repair;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
+import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
+import io.keylane.protocol.message.RepairMessage.PinnedDigestResponse;
 import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
 import io.keylane.protocol.message.RunMessage.RunPage;
@@ -8,29 +11,36 @@ import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.scrub.PageDigest;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreException;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the runs of one job's pinned checkpoints to tools, and delays its responses to keep to the repair rate.
+ * Serves the runs and digests of one job's pinned checkpoints to tools, and delays its responses to keep to the repair rate.
  *
- * <p>Thread ownership: the main loop, except {@link #readSnapshot}.
+ * <p>Thread ownership: the main loop, except {@link #readSnapshot} and {@link #computeDigest}.
  */
 final class BackupServer {
+    private static final int MAX_DIGEST_PAGE_BYTES = 1 << 20;
+
     private final StorageContext context;
     private final JobReplica job;
     private final RepairThrottle throttle;
+    private final RepairThrottle digestThrottle;
 
-    BackupServer(StorageContext context, JobReplica job, RepairThrottle throttle) {
+    BackupServer(StorageContext context, JobReplica job, RepairThrottle throttle, RepairThrottle digestThrottle) {
         this.context = context;
         this.job = job;
         this.throttle = throttle;
+        this.digestThrottle = digestThrottle;
     }
 
     void handleRequest(String tool, PinnedRunRequest request) {
-        ShardSnapshot snapshot = job.getPins().findSnapshot(request.pin(), request.shard());
-        if (snapshot == null || job.getShards().get(request.shard()).getState() != ShardReplica.State.LIVE) {
+        ShardSnapshot snapshot = findSnapshot(request.pin(), request.shard());
+        if (snapshot == null) {
             context.sendMessage(tool, createRefusal(request));
             return;
         }
@@ -40,6 +50,50 @@ final class BackupServer {
             throttle.recordBytes(page == null ? 0 : page.countBytes(), context.getNanos());
             context.schedule(delayNanos, () -> context.sendMessage(tool, response));
         });
+    }
+
+    void handleDigestRequest(String tool, PinnedDigestRequest request) {
+        ShardSnapshot snapshot = findSnapshot(request.pin(), request.shard());
+        boolean isUnverified = snapshot != null
+                && context.getStore().isUnverified(ShardReplica.toStoreShard(job.getJobId(), request.shard()));
+        context.computeResult(
+                context.getCopyLoop(),
+                () -> Optional.ofNullable(snapshot).flatMap(pinned -> computeDigest(pinned, request)),
+                result -> {
+                    PageDigest digest = result.orElse(new PageDigest(0, new byte[0], 0));
+                    var response = new PinnedDigestResponse(
+                            request.jobId(),
+                            request.requestId(),
+                            JobProgress.NONE,
+                            result.isPresent(),
+                            isUnverified,
+                            digest.checksumSum(),
+                            digest.nextKey());
+                    long delayNanos = digestThrottle.getDelayNanos(context.getNanos());
+                    digestThrottle.recordBytes(digest.byteCount(), context.getNanos());
+                    context.schedule(delayNanos, () -> context.sendMessage(tool, response));
+                });
+    }
+
+    private @Nullable ShardSnapshot findSnapshot(CheckpointId pin, int shard) {
+        ShardSnapshot snapshot = job.getPins().findSnapshot(pin, shard);
+        return snapshot != null && job.getShards().get(shard).getState() == ShardReplica.State.LIVE ? snapshot : null;
+    }
+
+    /** Runs on the copy loop. Returns nothing if the snapshot is damaged. */
+    private Optional<PageDigest> computeDigest(ShardSnapshot snapshot, PinnedDigestRequest request) {
+        try {
+            return Optional.of(PageDigest.computeDigest(
+                    snapshot,
+                    request.expiryLimit(),
+                    request.fromKey(),
+                    Math.min(
+                            MAX_DIGEST_PAGE_BYTES,
+                            context.getSettings().repair().pageBytes())));
+        } catch (StoreException exception) {
+            context.recordCorruption(exception);
+            return Optional.empty();
+        }
     }
 
     /** Runs on the copy loop. */

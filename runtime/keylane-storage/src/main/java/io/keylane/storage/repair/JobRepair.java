@@ -5,6 +5,7 @@ import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
+import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.RestoreOffer;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
@@ -17,6 +18,7 @@ import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.RunResponse;
+import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.LogTrimmer;
@@ -64,9 +66,9 @@ public final class JobRepair {
         this.peers = new PeerReplicas(context, job, control, trimmer);
         this.logClient = new LogClient(context, job, control, stager, trimmer, peers, throttles, repairs);
         this.logServer = new LogServer(context, job, throttles.outgoing);
-        this.snapshotClient = new SnapshotClient(context, job, peers, logClient, throttles.incoming, repairs);
+        this.snapshotClient = new SnapshotClient(context, job, control, peers, logClient, throttles.incoming, repairs);
         this.snapshotServer = new SnapshotServer(context, job, throttles.outgoing);
-        this.backupServer = new BackupServer(context, job, throttles.backups);
+        this.backupServer = new BackupServer(context, job, throttles.backups, throttles.backupDigests);
     }
 
     public void handleMessage(String peer, RepairMessage message) {
@@ -87,6 +89,8 @@ public final class JobRepair {
             snapshotServer.handleRenewal(peer, renewal);
         } else if (message instanceof PinnedRunRequest request) {
             backupServer.handleRequest(peer, request);
+        } else if (message instanceof PinnedDigestRequest request) {
+            backupServer.handleDigestRequest(peer, request);
         } else if (message instanceof RestoreOffer offer) {
             handleRestoreOffer(peer, offer);
         }
@@ -116,6 +120,10 @@ public final class JobRepair {
                         .allMatch(query -> ShardReplica.getJobId(query.shard()) == job.getJobId())) {
             snapshotServer.handleRunRequest(peer, request);
         }
+    }
+
+    public void handleDigest(String peer, DigestResponse response) {
+        snapshotClient.handleDigest(peer, response);
     }
 
     public void handleReport(String peer, ReplicaReport report) {

@@ -194,6 +194,12 @@ final class PeerReplicas {
                                 !entry.getKey().equals(learner) && !isCurrent(entry.getValue(), context.getNanos()));
     }
 
+    /** Returns whether {@code peer} reports that it serves {@code shard}. */
+    boolean isCurrent(ShardReplica shard, String peer) {
+        Replica replica = getReplicas(shard).get(peer);
+        return replica != null && isCurrent(replica, context.getNanos());
+    }
+
     private boolean isCurrent(Replica replica, long nowNanos) {
         return replica.isCurrent && nowNanos - replica.reportNanos < MAX_MISSED_REPORT_COUNT * intervalNanos;
     }

@@ -2,6 +2,7 @@ package io.keylane.storage.repair;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.storage.replica.ShardReplica;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The choice of peers and a method for one shard. It keeps a peer that helps, and rotates otherwise. */
@@ -27,6 +28,9 @@ final class ShardRepair {
     /** The tool that offers this replica from a savepoint, until a copy from it fails. */
     @Nullable
     String restoreTool;
+
+    /** When a copy may start again, after one whose sources differed. */
+    OptionalLong copyRetryNanos = OptionalLong.empty();
 
     private int logPeerIndex;
     private int snapshotPeerIndex;

@@ -8,9 +8,12 @@ import io.keylane.protocol.message.RunMessage.Purpose;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.RunResponse;
+import io.keylane.protocol.message.ScrubMessage.DigestResponse;
+import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.scrub.SourceVerification;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,8 +23,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
@@ -38,8 +43,13 @@ final class SnapshotClient {
     /** Small shards share a copy, and so a commit of the store, up to what the repair rate allows in this time. */
     private static final int BATCH_SECONDS = 2;
 
+    /** After a copy whose sources differ, the next one waits this many times its duration, or repair timeouts. */
+    private static final int NO_MAJORITY_DELAY_FACTOR = 10;
+
     private final StorageContext context;
     private final JobReplica job;
+    private final JobControl control;
+    private final RandomGenerator random;
     private final PeerReplicas peers;
     private final LogClient logClient;
     private final RepairThrottle throttle;
@@ -68,12 +78,15 @@ final class SnapshotClient {
     SnapshotClient(
             StorageContext context,
             JobReplica job,
+            JobControl control,
             PeerReplicas peers,
             LogClient logClient,
             RepairThrottle throttle,
             List<ShardRepair> repairs) {
         this.context = context;
         this.job = job;
+        this.control = control;
+        this.random = context.getEnvironment().createRandom();
         this.peers = peers;
         this.logClient = logClient;
         this.throttle = throttle;
@@ -100,7 +113,12 @@ final class SnapshotClient {
                     context.getNanos() + context.getSettings().repair().timeoutNanos();
             copiesByPeer.values().forEach(SnapshotCopy::sendRenewal);
         }
+        copiesByPeer.values().forEach(SnapshotCopy::requestDigests);
         advanceCopies();
+    }
+
+    void handleDigest(String peer, DigestResponse response) {
+        copiesByPeer.values().forEach(copy -> copy.handleDigest(peer, response));
     }
 
     boolean isIdle() {
@@ -136,6 +154,10 @@ final class SnapshotClient {
     private void advanceCopy(String peer, SnapshotCopy copy) {
         SnapshotCopy.Status status = copy.getStatus();
         if (status == SnapshotCopy.Status.WRITING || runRequests.isOpen(peer)) {
+            return;
+        }
+        if (status == SnapshotCopy.Status.VERIFYING) {
+            copy.finishCopyIfVerified();
             return;
         }
         if (status != SnapshotCopy.Status.WAITING) {
@@ -183,11 +205,24 @@ final class SnapshotClient {
         }
         for (ShardReplica shard : copy.listShards()) {
             ShardRepair repair = repairs.get(shard.getIndex());
-            if (isFinished) {
-                activeShards.clear(shard.getIndex());
+            if (!isFinished) {
+                recordFailure(peer, repair);
+                continue;
+            }
+            activeShards.clear(shard.getIndex());
+            repair.copyRetryNanos = OptionalLong.empty();
+            if (copy.getResult(shard).isAccepted()) {
                 repair.recordSuccess();
             } else {
-                recordFailure(peer, repair);
+                repair.recordSnapshotFailure();
+            }
+            if (copy.getResult(shard) == SourceVerification.Result.NO_MAJORITY
+                    && shard.getState() == ShardReplica.State.IMPORTING) {
+                job.markWithoutMajority(shard);
+                long durationNanos = Math.max(
+                        context.getNanos() - copy.getStartNanos(),
+                        context.getSettings().repair().timeoutNanos());
+                repair.copyRetryNanos = OptionalLong.of(context.getNanos() + NO_MAJORITY_DELAY_FACTOR * durationNanos);
             }
         }
         logClient.continueChains();
@@ -212,7 +247,8 @@ final class SnapshotClient {
             return;
         }
         Map<String, List<ShardRepair>> candidatesByPeer = repairs.stream()
-                .filter(repair -> repair.needsSnapshot() && !activeShards.get(repair.shard.getIndex()))
+                .filter(repair ->
+                        repair.needsSnapshot() && !activeShards.get(repair.shard.getIndex()) && !isDelayed(repair))
                 .sorted(Comparator.comparingInt(this::getRank))
                 .collect(Collectors.groupingBy(ShardRepair::getSnapshotPeer, LinkedHashMap::new, Collectors.toList()));
         candidatesByPeer.forEach((peer, candidates) -> {
@@ -223,6 +259,12 @@ final class SnapshotClient {
                 sendSnapshotRequest(peer, candidates.subList(0, Math.min(candidates.size(), batchShardCount)));
             }
         });
+    }
+
+    private boolean isDelayed(ShardRepair repair) {
+        return repair.copyRetryNanos.isPresent()
+                && context.getNanos() - repair.copyRetryNanos.getAsLong() < 0
+                && !peers.isNeededForQuorum(repair.shard);
     }
 
     /** Shards that stop the job come first, and then those that hold the log or disk space. */
@@ -271,7 +313,11 @@ final class SnapshotClient {
             batchShardCount = Math.min(MAX_BATCH_SHARD_COUNT, nextCount);
             SnapshotCopy copy = new SnapshotCopy(context, job, peer, response.requestId(), this::advanceCopies);
             copiesByPeer.put(peer, copy);
-            copy.startCopy(selected, response.isRestore());
+            copy.startCopy(
+                    selected,
+                    response.isRestore(),
+                    shard -> new SourceVerification(
+                            context, control, shard, peer, name -> peers.isCurrent(shard, name), random));
             logClient.continueChains();
         }
     }

@@ -5,24 +5,29 @@ import io.keylane.protocol.message.RepairMessage.SnapshotSummary;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.scrub.SourceVerification;
+import io.keylane.storage.scrub.SourceVerification.Result;
 import io.keylane.store.ShardImport;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StoreException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies the missing runs of the snapshots that one peer has opened for this node, one page at a time, and replaces the
- * shards with them. What a failed copy has stored remains in the store for the next one.
+ * shards with them once other replicas have confirmed that peer. What a failed copy has stored remains in the store for the next one.
  *
  * <p>Thread ownership: the main loop, except the methods that say otherwise.
  */
@@ -36,6 +41,9 @@ final class SnapshotCopy {
         WRITING,
         /** The copy needs the answers to {@link #getQueries}. */
         WAITING,
+        /** All runs are stored, and the copy needs the results of its verifications. */
+        VERIFYING,
+        /** The shards with an accepted result have been replaced. */
         FINISHED,
         FAILED
     }
@@ -57,6 +65,11 @@ final class SnapshotCopy {
     /** The apply loop fills this, and then only the copy loop uses it. */
     private final Map<Long, ShardImport> importsByShard = new LinkedHashMap<>();
 
+    /** By shard index. A restore has none. */
+    private final Map<Integer, SourceVerification> verifications = new LinkedHashMap<>();
+
+    private final Map<Integer, Result> results = new HashMap<>();
+
     private Status status = Status.WRITING;
     private boolean hasStoredLastPage;
     private List<RunQuery> queries = List.of();
@@ -72,7 +85,10 @@ final class SnapshotCopy {
     }
 
     /** A damaged shard is deleted first, so that none of its runs is reused. */
-    void startCopy(List<SnapshotSummary> snapshots, boolean isRestore) {
+    void startCopy(
+            List<SnapshotSummary> snapshots,
+            boolean isRestore,
+            Function<ShardReplica, SourceVerification> verificationFactory) {
         List<Long> damagedShards = new ArrayList<>();
         for (SnapshotSummary snapshot : snapshots) {
             ShardReplica shard = job.getShards().get(snapshot.shard());
@@ -81,6 +97,9 @@ final class SnapshotCopy {
             }
             job.beginImport(shard, snapshot.checkpoint());
             targets.add(new Target(shard, shard.getGeneration(), snapshot));
+            if (!isRestore) {
+                verifications.put(shard.getIndex(), verificationFactory.apply(shard));
+            }
         }
         context.runTask(
                 context.getApplyLoop(), () -> openImports(damagedShards, isRestore), () -> writePages(List.of()));
@@ -105,7 +124,58 @@ final class SnapshotCopy {
 
     /** A copy fails too when one of its shards has been deleted or marked as damaged. */
     Status getStatus() {
-        return status == Status.WAITING && !targets.stream().allMatch(Target::isCurrent) ? Status.FAILED : status;
+        return (status == Status.WAITING || status == Status.VERIFYING)
+                        && !targets.stream().allMatch(Target::isCurrent)
+                ? Status.FAILED
+                : status;
+    }
+
+    /** Called periodically. */
+    void requestDigests() {
+        verifications.values().forEach(SourceVerification::sendRequestsIfDue);
+    }
+
+    void handleDigest(String senderName, DigestResponse response) {
+        SourceVerification verification = verifications.get(response.shard());
+        if (verification != null) {
+            verification.handleResponse(senderName, response);
+        }
+    }
+
+    /** Requires a finished copy. */
+    Result getResult(ShardReplica shard) {
+        return results.getOrDefault(shard.getIndex(), Result.VERIFIED);
+    }
+
+    /** Requires a verifying copy. Once no verification is pending, it replaces the shards whose source is accepted. */
+    void finishCopyIfVerified() {
+        verifications.forEach((index, verification) -> results.put(index, verification.getResult()));
+        if (results.containsValue(Result.PENDING)) {
+            return;
+        }
+        verifications.values().forEach(SourceVerification::reportDivergence);
+        verifications.clear();
+        status = Status.WRITING;
+        context.runTask(context.getCopyLoop(), this::finishImports, () -> {
+            status = Status.FINISHED;
+            activateShards();
+            statusListener.run();
+        });
+    }
+
+    /** Runs on the copy loop. {@code results} no longer change. */
+    private void finishImports() {
+        List<ShardImport> acceptedImports = new ArrayList<>();
+        for (Target target : targets) {
+            ShardImport shardImport = Objects.requireNonNull(importsByShard.get(target.shard.getStoreShard()));
+            if (getResult(target.shard) == Result.UNVERIFIED) {
+                shardImport.markUnverified();
+            }
+            if (getResult(target.shard).isAccepted()) {
+                acceptedImports.add(shardImport);
+            }
+        }
+        context.getStore().finishImports(acceptedImports);
     }
 
     List<RunQuery> getQueries() {
@@ -155,8 +225,6 @@ final class SnapshotCopy {
             }
             if (status == Status.WRITING) {
                 context.schedule(POLL_NANOS, () -> writePages(List.of()));
-            } else if (status == Status.FINISHED) {
-                activateShards();
             }
             statusListener.run();
         });
@@ -176,8 +244,7 @@ final class SnapshotCopy {
                 .limit(MAX_QUERY_COUNT)
                 .toList();
         if (importsByShard.values().stream().allMatch(ShardImport::isComplete)) {
-            context.getStore().finishImports(List.copyOf(importsByShard.values()));
-            return new Step(Status.FINISHED, List.of());
+            return new Step(Status.VERIFYING, List.of());
         }
         return new Step(nextQueries.isEmpty() ? Status.WRITING : Status.WAITING, nextQueries);
     }
@@ -204,9 +271,15 @@ final class SnapshotCopy {
     }
 
     private void activateShards() {
-        List<ShardReplica> shards =
-                targets.stream().filter(Target::isCurrent).map(Target::shard).toList();
+        List<ShardReplica> shards = targets.stream()
+                .filter(Target::isCurrent)
+                .map(Target::shard)
+                .filter(shard -> getResult(shard).isAccepted())
+                .toList();
         shards.forEach(job::finishImport);
+        shards.stream()
+                .filter(shard -> getResult(shard) == Result.UNVERIFIED)
+                .forEach(shard -> job.suspectShard(shard.getIndex()));
         job.getPins().pinCurrentPositions(shards);
         job.applyDeferredSegments();
         context.getMetrics().importedShards.increment(shards.size());

@@ -45,6 +45,7 @@ public final class JobReplica {
     private final KnownProgress progress = new KnownProgress();
     private final List<ShardReplica> shards = new ArrayList<>();
     private final BitSet suspectedShards = new BitSet();
+    private final BitSet shardsWithoutMajority = new BitSet();
     private final SegmentLog log;
     private final PinnedSnapshots pins;
     private final SegmentApplier applier;
@@ -201,9 +202,18 @@ public final class JobReplica {
         ranges.forEach(range -> shards.get(range.shard()).getHistory().prependOutboxes(range, entry));
     }
 
-    /** Asks the scrub to compare the shard {@code index} next, because a peer has sent damaged data of it. */
+    /** Asks the scrub to compare the shard {@code index} next, because a peer has sent damaged or unverified data of it. */
     public void suspectShard(int index) {
         suspectedShards.set(index);
+    }
+
+    /** Notes that {@code shard} cannot be copied, because its other replicas differ. */
+    public void markWithoutMajority(ShardReplica shard) {
+        shardsWithoutMajority.set(shard.getIndex());
+    }
+
+    public List<ShardReplica> listShardsWithoutMajority() {
+        return shardsWithoutMajority.stream().mapToObj(shards::get).toList();
     }
 
     public List<ShardReplica> drainSuspectedShards() {
@@ -240,6 +250,7 @@ public final class JobReplica {
     /** The store holds the snapshot of {@link #beginImport} durably. */
     public void finishImport(ShardReplica shard) {
         shard.applied = shard.durable;
+        shardsWithoutMajority.clear(shard.getIndex());
         shard.state = State.LIVE;
         shard.isLoggingSuspended = false;
         shard.catchUpTarget = progress.getHighestCommit();
@@ -301,6 +312,7 @@ public final class JobReplica {
     void deleteShards(List<ShardReplica> deletedShards) {
         for (ShardReplica shard : deletedShards) {
             invalidateEntries(shard, State.LIVE);
+            shardsWithoutMajority.clear(shard.getIndex());
             discardSegments(shard.deferred);
             discardSegments(shard.staged);
             setStoredPosition(shard, CheckpointId.INITIAL);

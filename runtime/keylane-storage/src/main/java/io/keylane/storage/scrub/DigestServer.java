@@ -1,5 +1,6 @@
 package io.keylane.storage.scrub;
 
+import io.keylane.protocol.message.ScrubMessage.AgreementNotice;
 import io.keylane.protocol.message.ScrubMessage.DigestRequest;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.protocol.message.ScrubMessage.DivergenceNotice;
@@ -13,14 +14,17 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Computes the digests of this node's replicas, at the scrub rate in total, and hands a damaged or divergent replica to
+ * Computes the digests of this node's replicas, at a limited rate in total, and hands a damaged or divergent replica to
  * repair.
+ *
+ * <p>The scrub and the copies of peers each have an instance, so that no repair waits for the scrub.
  *
  * <p>Thread ownership: the main loop. Steps run on the copy loop, one at a time.
  */
@@ -38,6 +42,8 @@ final class DigestServer {
         final SessionKey key;
         final int attempt;
         final long expiryLimit;
+        final boolean isForCopy;
+        final boolean isUnverified;
         final JobReplica job;
         final ShardReplica shard;
         final long generation;
@@ -58,6 +64,8 @@ final class DigestServer {
             this.key = key;
             this.attempt = request.attempt();
             this.expiryLimit = request.expiryLimit();
+            this.isForCopy = request.isForCopy();
+            this.isUnverified = context.getStore().isUnverified(shard.getStoreShard());
             this.job = job;
             this.shard = shard;
             this.generation = shard.getGeneration();
@@ -76,9 +84,22 @@ final class DigestServer {
                     || isClosed
                     || snapshot.getPosition().checkpoint().attempt() != attempt) {
                 close();
+                sendResult();
             } else {
-                computation = new SnapshotDigest(snapshot, expiryLimit);
+                computation = new SnapshotDigest(snapshot, expiryLimit, !isForCopy);
                 startStep();
+            }
+        }
+
+        DigestResponse createResponse() {
+            return new DigestResponse(
+                    key.batchId, !isValid(), isValid() ? digest : "", key.shard, readBytes, isUnverified);
+        }
+
+        /** A copy does not wait for its next request. */
+        void sendResult() {
+            if (isForCopy) {
+                context.sendMessage(key.initiator, createResponse());
             }
         }
 
@@ -106,35 +127,45 @@ final class DigestServer {
     }
 
     private final StorageContext context;
-    private final ScrubPacer pacer;
+    private final LongUnaryOperator pacer;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
     private boolean isStepPending;
 
-    DigestServer(StorageContext context, ScrubPacer pacer) {
+    /** {@code pacer} gets the bytes of a step, and returns the delay before the next. */
+    DigestServer(StorageContext context, LongUnaryOperator pacer) {
         this.pacer = pacer;
         this.context = context;
     }
 
-    /** A request of a new batch ends the earlier batch of {@code initiator}. */
+    /** A scrub's request of a new batch ends the earlier batch of {@code initiator}. */
     DigestResponse answerRequest(String initiator, DigestRequest request, @Nullable JobReplica job) {
         SessionKey key = new SessionKey(initiator, request.batchId(), request.shard());
         Session session = sessions.get(key);
         if (session == null) {
-            closeSessions(other -> other.key.initiator.equals(initiator) && other.key.batchId != key.batchId);
+            if (!request.isForCopy()) {
+                closeSessions(other -> other.key.initiator.equals(initiator) && other.key.batchId != key.batchId);
+            }
             ShardReplica shard = job == null ? null : job.findShard(request.shard());
             if (job == null
                     || shard == null
                     || !job.isServing(shard)
-                    || countOtherBatches(initiator) >= MAX_BATCH_COUNT) {
-                return new DigestResponse(key.batchId, true, "", key.shard, 0);
+                    || (!request.isForCopy() && countOtherBatches(initiator) >= MAX_BATCH_COUNT)) {
+                return new DigestResponse(key.batchId, true, "", key.shard, 0, false);
             }
             session = new Session(key, request, job, shard);
             sessions.put(key, session);
             job.getApplier().getEpochSnapshots().addRequest(session.snapshotRequest);
         }
         session.lastRequestNanos = context.getNanos();
-        return new DigestResponse(
-                key.batchId, !session.isValid(), session.isValid() ? session.digest : "", key.shard, session.readBytes);
+        return session.createResponse();
+    }
+
+    void handleAgreement(String initiator, AgreementNotice notice) {
+        Session session = sessions.get(new SessionKey(initiator, notice.batchId(), notice.shard()));
+        if (session != null && session.isValid()) {
+            long storeShard = session.shard.getStoreShard();
+            context.runTask(context.getApplyLoop(), () -> context.getStore().markVerified(storeShard));
+        }
     }
 
     void handleDivergence(String initiator, DivergenceNotice notice) {
@@ -204,11 +235,14 @@ final class DigestServer {
         } else if (!digest.isEmpty()) {
             session.digest = digest;
             session.closeSnapshot();
+            session.sendResult();
         }
         long readBytes = byteCount.orElse(0);
         session.readBytes += readBytes;
-        context.getMetrics().scrubbedBytes.increment((double) readBytes);
-        context.schedule(pacer.computeDelayNanos(readBytes), () -> {
+        if (!session.isForCopy) {
+            context.getMetrics().scrubbedBytes.increment((double) readBytes);
+        }
+        context.schedule(pacer.applyAsLong(readBytes), () -> {
             isStepPending = false;
             startStep();
         });

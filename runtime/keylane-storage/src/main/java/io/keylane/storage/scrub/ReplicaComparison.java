@@ -1,11 +1,13 @@
 package io.keylane.storage.scrub;
 
+import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ScrubMessage.DigestRequest;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
-import java.util.Collections;
+import io.keylane.storage.replica.JobControl;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -13,13 +15,25 @@ import java.util.TreeMap;
 final class ReplicaComparison {
     private final DigestRequest request;
     private final Map<String, Long> lastResponseNanos = new TreeMap<>();
-    private final Map<String, String> digests = new TreeMap<>();
+    private final Map<String, ReplicaDigest> digests = new TreeMap<>();
     private final Set<String> refusingNodes = new HashSet<>();
     private long readBytes;
 
     ReplicaComparison(DigestRequest request, List<String> nodeNames, long nowNanos) {
         this.request = request;
         nodeNames.forEach(name -> lastResponseNanos.put(name, nowNanos));
+    }
+
+    static DigestRequest createRequest(JobControl control, long batchId, int shard, long epoch, boolean isForCopy) {
+        StorageJobDirective directive = control.getLatestDirective();
+        return new DigestRequest(
+                batchId,
+                directive.jobId(),
+                shard,
+                epoch,
+                directive.completed().attempt(),
+                directive.expiryLimit(),
+                isForCopy);
     }
 
     DigestRequest getRequest() {
@@ -35,7 +49,7 @@ final class ReplicaComparison {
         return readBytes;
     }
 
-    Map<String, String> getDigests() {
+    Map<String, ReplicaDigest> getDigests() {
         return digests;
     }
 
@@ -48,7 +62,7 @@ final class ReplicaComparison {
         if (response.isRefused()) {
             refusingNodes.add(nodeName);
         } else if (!response.digest().isEmpty()) {
-            digests.put(nodeName, response.digest());
+            digests.put(nodeName, new ReplicaDigest(response.digest(), response.isUnverified()));
             readBytes = Math.max(readBytes, response.readBytes());
         }
     }
@@ -63,10 +77,20 @@ final class ReplicaComparison {
                 || lastResponseNanos.values().stream().anyMatch(nanos -> nowNanos - nanos >= timeoutNanos);
     }
 
-    /** Returns the nodes whose digest no other node has: none, one, or all three. */
+    boolean hasRefused(String nodeName) {
+        return refusingNodes.contains(nodeName);
+    }
+
+    boolean isSilent(String nodeName, long nowNanos, long timeoutNanos) {
+        return nowNanos - lastResponseNanos.getOrDefault(nodeName, nowNanos) >= timeoutNanos;
+    }
+
+    /** Returns the nodes whose digest is not that of the majority, which are all if there is none. */
     List<String> findDivergentNodes() {
-        return digests.keySet().stream()
-                .filter(name -> Collections.frequency(digests.values(), digests.get(name)) == 1)
+        Optional<String> majority = ReplicaDigest.findMajority(digests.values());
+        return digests.entrySet().stream()
+                .filter(entry -> !majority.equals(Optional.of(entry.getValue().value())))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 }

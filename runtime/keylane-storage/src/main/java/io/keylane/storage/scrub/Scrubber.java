@@ -3,8 +3,8 @@ package io.keylane.storage.scrub;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
-import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ScrubMessage;
+import io.keylane.protocol.message.ScrubMessage.AgreementNotice;
 import io.keylane.protocol.message.ScrubMessage.DigestRequest;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.protocol.message.ScrubMessage.DivergenceNotice;
@@ -60,6 +60,7 @@ public final class Scrubber {
     private final String nodeName;
     private final RandomGenerator random;
     private final DigestServer server;
+    private final DigestServer copyServer;
     private final ScrubPosition position;
 
     /** The rest of the pass, including the keys of {@code comparisons}. */
@@ -89,8 +90,12 @@ public final class Scrubber {
         this.jobSupplier = jobSupplier;
         this.nodeName = context.getEnvironment().getEndpoint().name();
         this.random = context.getEnvironment().createRandom();
-        this.server =
-                new DigestServer(context, new ScrubPacer(context.getSettings().scrub(), usageSupplier));
+        this.server = new DigestServer(
+                context, new ScrubPacer(context.getSettings().scrub(), usageSupplier)::computeDelayNanos);
+        double nanosPerByte = 1e9
+                / SourceVerification.RATE_FACTOR
+                / (double) context.getSettings().repair().bytesPerSecond();
+        this.copyServer = new DigestServer(context, byteCount -> (long) ((double) byteCount * nanosPerByte));
         this.position = new ScrubPosition(context);
         this.nextPassNanos = context.getNanos()
                 + Math.min(MAX_START_DELAY_NANOS, context.getSettings().scrub().intervalNanos());
@@ -104,9 +109,13 @@ public final class Scrubber {
                     .filter(replica -> replica.getJobId() == request.jobId())
                     .findFirst()
                     .orElse(null);
-            sendMessage(senderName, server.answerRequest(senderName, request, job));
+            sendMessage(
+                    senderName, (request.isForCopy() ? copyServer : server).answerRequest(senderName, request, job));
         } else if (message instanceof DivergenceNotice notice) {
             server.handleDivergence(senderName, notice);
+            copyServer.handleDivergence(senderName, notice);
+        } else if (message instanceof AgreementNotice notice) {
+            server.handleAgreement(senderName, notice);
         } else if (message instanceof DigestResponse response) {
             comparisons
                     .values()
@@ -114,7 +123,10 @@ public final class Scrubber {
         }
     }
 
-    /** Releases all snapshots, which would keep erased entries on disk. Their comparisons are repeated later. */
+    /**
+     * Releases the scrub's snapshots, which would keep erased entries on disk. Their comparisons are repeated later. Those
+     * for copies stay, because an erasure waits for repairs.
+     */
     public void closeSnapshots() {
         server.closeIdleSessions(0);
     }
@@ -125,11 +137,21 @@ public final class Scrubber {
                 targets.size(),
                 (long) context.getMetrics().scrubbedShards.count(),
                 (long) context.getMetrics().scrubRepairs.count(),
-                targetsWithoutMajority.stream().map(Target::toString).toList());
+                listTargetsWithoutMajority().stream().map(Target::toString).toList());
+    }
+
+    /** Includes the shards that this node cannot copy, because their other replicas differ. */
+    private Set<Target> listTargetsWithoutMajority() {
+        Set<Target> result = new LinkedHashSet<>(targetsWithoutMajority);
+        for (Job job : jobSupplier.get()) {
+            job.replica.listShardsWithoutMajority().forEach(shard -> result.add(new Target(job, shard)));
+        }
+        return result;
     }
 
     private void pollPeriodically() {
         server.closeIdleSessions(TIMEOUT_NANOS);
+        copyServer.closeIdleSessions(SourceVerification.getTimeoutNanos(context));
         comparisons.entrySet().removeIf(entry -> tryEndComparison(entry.getKey(), entry.getValue()));
         if (context.getNanos() - nextPassNanos >= 0
                 && (!isPassRunning || (comparisons.isEmpty() && postponedTargets.containsAll(targets)))) {
@@ -142,7 +164,7 @@ public final class Scrubber {
         for (ReplicaComparison comparison : comparisons.values()) {
             comparison.getNodeNames().forEach(name -> sendMessage(name, comparison.getRequest()));
         }
-        context.getMetrics().divergentShards.set(targetsWithoutMajority.size());
+        context.getMetrics().divergentShards.set(listTargetsWithoutMajority().size());
         context.schedule(POLL_INTERVAL_NANOS, this::pollPeriodically);
     }
 
@@ -240,14 +262,8 @@ public final class Scrubber {
             // The request must reach each replica before that one applies the epoch. A stopped job has no lead.
             JobControl.CommitRate rate = target.job.control.getCommitRate();
             long epoch = rate.epoch() + rate.recentEpochCount();
-            StorageJobDirective directive = target.job.control.getLatestDirective();
-            DigestRequest request = new DigestRequest(
-                    batchId,
-                    rate.jobId(),
-                    target.shard.getIndex(),
-                    epoch,
-                    directive.completed().attempt(),
-                    directive.expiryLimit());
+            DigestRequest request =
+                    ReplicaComparison.createRequest(target.job.control, batchId, target.shard.getIndex(), epoch, false);
             comparisons.put(target, new ReplicaComparison(request, holders, context.getNanos()));
         }
     }
@@ -263,8 +279,17 @@ public final class Scrubber {
         if (current.hasAllDigests() && divergentNodes.size() != 1) {
             if (divergentNodes.isEmpty()) {
                 targetsWithoutMajority.remove(target);
+                current.getDigests().forEach((name, digest) -> {
+                    if (digest.isUnverified()) {
+                        sendMessage(
+                                name, new AgreementNotice(current.getRequest().batchId(), target.shard.getIndex()));
+                    }
+                });
             } else {
-                LOGGER.error("All replicas of {} differ, so none is replaced: {}", target, current.getDigests());
+                LOGGER.error(
+                        "No two independent replicas of {} agree, so none is replaced: {}",
+                        target,
+                        current.getDigests());
                 targetsWithoutMajority.add(target);
                 context.getMetrics().scrubDivergences.increment();
             }

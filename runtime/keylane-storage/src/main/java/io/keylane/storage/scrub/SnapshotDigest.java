@@ -25,7 +25,13 @@ final class SnapshotDigest {
     private boolean isVerified;
     private boolean isComplete;
 
-    SnapshotDigest(ShardSnapshot snapshot, long expiryLimit) {
+    interface EntryVisitor {
+        void visitEntry(int offset, int length);
+    }
+
+    /** Without {@code verifiesChecksums}, only the checksums of what the scan reads are verified. */
+    SnapshotDigest(ShardSnapshot snapshot, long expiryLimit, boolean verifiesChecksums) {
+        this.isVerified = !verifiesChecksums;
         this.expiryLimit = expiryLimit;
         this.snapshot = snapshot;
     }
@@ -41,7 +47,13 @@ final class SnapshotDigest {
         }
         ByteWriter page = new ByteWriter();
         isComplete = snapshot.scanEntries(new ScanRange(fromKey, UNBOUNDED_KEY, Integer.MAX_VALUE, maxBytes), page);
-        addPage(page.toByteArray());
+        byte[] entries = page.toByteArray();
+        fromKey = visitLiveEntries(
+                entries, Math.max(snapshot.getPosition().watermark(), expiryLimit), (offset, length) -> {
+                    checksum.update(entries, offset, length);
+                    entryCount++;
+                    entryBytes += length;
+                });
         return page.getSize();
     }
 
@@ -58,21 +70,20 @@ final class SnapshotDigest {
                 : "";
     }
 
-    private void addPage(byte[] entries) {
-        long watermark = Math.max(snapshot.getPosition().watermark(), expiryLimit);
+    /** Passes on the offset and length of each entry that is live at {@code watermark}, and returns the next page's key. */
+    static byte[] visitLiveEntries(byte[] entries, long watermark, EntryVisitor visitor) {
         ByteReader reader = new ByteReader(entries);
         EntryCursor entry = new EntryCursor();
         while (reader.getRemainingBytes() > 0) {
             int offset = reader.getPosition();
             entry.readEntry(reader);
             if (entry.isLive(watermark)) {
-                checksum.update(entries, offset, reader.getPosition() - offset);
-                entryCount++;
-                entryBytes += reader.getPosition() - offset;
+                visitor.visitEntry(offset, reader.getPosition() - offset);
             }
         }
         // The successor of the last key is that key with a zero byte appended.
-        fromKey = new byte[entry.getKeyLength() + 1];
-        System.arraycopy(entries, entry.getKeyOffset(), fromKey, 0, entry.getKeyLength());
+        byte[] nextKey = new byte[entry.getKeyLength() + 1];
+        System.arraycopy(entries, entry.getKeyOffset(), nextKey, 0, entry.getKeyLength());
+        return nextKey;
     }
 }

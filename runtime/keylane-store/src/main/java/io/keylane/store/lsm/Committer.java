@@ -29,6 +29,7 @@ final class Committer implements BackgroundTask {
                             shard.id,
                             shard.flushedPosition,
                             shard.isDivergent,
+                            shard.isUnverified,
                             shard.unopenedEntry != null,
                             listRuns(shard)));
         }

@@ -198,6 +198,23 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public boolean isUnverified(long shardId) {
+        Shard shard = shards.findShard(shardId);
+        return shard != null && shard.isUnverified;
+    }
+
+    @Override
+    public void markVerified(long shardId) {
+        try (var unused = lock.acquire()) {
+            Shard shard = shards.findShard(shardId);
+            if (shard != null && shard.isUnverified) {
+                shard.isUnverified = false;
+                committer.recordChange(List.of());
+            }
+        }
+    }
+
+    @Override
     public void markDivergent(long shardId) {
         try (var unused = lock.acquire()) {
             Shard shard = shards.findShard(shardId);

@@ -33,12 +33,18 @@ record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> import
     private static final int MIN_FORMAT_VERSION = 3;
     private static final int DIVERGENT_FLAG = 1;
     private static final int UNOPENED_RUN_FLAG = 2;
+    private static final int UNVERIFIED_FLAG = 4;
 
     /** The last version that changed the formats of the data file. */
     static final int RUN_FORMAT_VERSION = 4;
 
     record ShardEntry(
-            long id, ShardPosition position, boolean isDivergent, boolean hasUnopenedRun, List<RunEntry> runs) {}
+            long id,
+            ShardPosition position,
+            boolean isDivergent,
+            boolean isUnverified,
+            boolean hasUnopenedRun,
+            List<RunEntry> runs) {}
 
     record RunEntry(RunReference reference, CheckpointId endCheckpoint, long reclaimedExpiry) {
         RunEntry(Run run) {
@@ -63,8 +69,9 @@ record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> import
             writer.writeInt(shard.position().checkpoint().attempt());
             writer.writeVarLong(shard.position().checkpoint().epoch());
             writer.writeLong(shard.position().watermark());
-            writer.writeByte(
-                    (shard.isDivergent() ? DIVERGENT_FLAG : 0) | (shard.hasUnopenedRun() ? UNOPENED_RUN_FLAG : 0));
+            writer.writeByte((shard.isDivergent() ? DIVERGENT_FLAG : 0)
+                    | (shard.isUnverified() ? UNVERIFIED_FLAG : 0)
+                    | (shard.hasUnopenedRun() ? UNOPENED_RUN_FLAG : 0));
             writeRuns(writer, shard.runs());
         }
         writer.writeVarLong(imports.size());
@@ -161,6 +168,7 @@ record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> import
                     id,
                     position,
                     (flags & DIVERGENT_FLAG) != 0,
+                    (flags & UNVERIFIED_FLAG) != 0,
                     (flags & UNOPENED_RUN_FLAG) != 0,
                     readRuns(reader, version)));
         }

@@ -41,6 +41,7 @@ final class RunImport implements ShardImport {
     private final List<RunSummary> laterRuns;
     private @Nullable RunRewrite rewrite;
     private boolean isClosed;
+    private volatile boolean isUnverified;
 
     /** The caller holds the lock. */
     RunImport(
@@ -173,6 +174,15 @@ final class RunImport implements ShardImport {
                 }
             }
         }
+    }
+
+    @Override
+    public void markUnverified() {
+        isUnverified = true;
+    }
+
+    boolean isUnverified() {
+        return isUnverified;
     }
 
     boolean isClosed() {

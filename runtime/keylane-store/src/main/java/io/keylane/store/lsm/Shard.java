@@ -73,6 +73,9 @@ final class Shard {
     /** Whether the entries are known to be wrong although their checksums match. The manifest records it. */
     boolean isDivergent;
 
+    /** Whether the entries were copied from a replica that no other one has confirmed. The manifest records it. */
+    volatile boolean isUnverified;
+
     /** Damage that the store knows of. Reads and writes report it, so that the node replaces the shard. */
     volatile @Nullable StoreException corruption;
 

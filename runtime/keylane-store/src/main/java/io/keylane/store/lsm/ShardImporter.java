@@ -100,6 +100,7 @@ final class ShardImporter {
                 committer.recordChange(replacedShard == null ? List.of() : Arrays.asList(replacedShard.view.runs()));
                 Shard shard = context.shards().getOrCreateShard(shardId);
                 shard.setRuns(runs, runImport.getPosition());
+                shard.isUnverified = runImport.isUnverified();
                 compactor.addCandidate(shard);
             }
         }

@@ -57,6 +57,7 @@ final class StoreLoader {
         }
         shard.setRuns(runs.toArray(new Run[0]), entry.position());
         shard.durablePosition = entry.position();
+        shard.isUnverified = entry.isUnverified();
         if (entry.isDivergent()) {
             shard.markDivergent();
         }

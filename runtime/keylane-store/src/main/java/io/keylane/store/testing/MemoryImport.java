@@ -25,6 +25,7 @@ final class MemoryImport implements ShardImport {
     private final RunSummary run;
     private final ByteWriter entries = new ByteWriter();
     private int partCount;
+    private boolean isUnverified;
 
     MemoryImport(long shard, ShardPosition position, RunSummary run) {
         this.shard = shard;
@@ -86,6 +87,15 @@ final class MemoryImport implements ShardImport {
             page.parts().forEach(entries::writeBytes);
             partCount += page.parts().size();
         }
+    }
+
+    @Override
+    public void markUnverified() {
+        isUnverified = true;
+    }
+
+    boolean isUnverified() {
+        return isUnverified;
     }
 
     void applyTo(MemoryStateStore store) {

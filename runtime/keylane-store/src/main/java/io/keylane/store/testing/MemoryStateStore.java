@@ -34,6 +34,7 @@ public final class MemoryStateStore implements StateStore {
     private final NavigableMap<Long, Shard> durableShards = new TreeMap<>();
     private final Set<Long> corruptShards = new TreeSet<>();
     private final Set<Long> divergentShards = new TreeSet<>();
+    private final Set<Long> unverifiedShards = new TreeSet<>();
     private final NavigableMap<Long, MemoryImport> imports = new TreeMap<>();
     private boolean isFailing;
     private boolean isFlushSuspended;
@@ -90,6 +91,7 @@ public final class MemoryStateStore implements StateStore {
         copy.durableShards.putAll(durableShards);
         copy.corruptShards.addAll(corruptShards);
         copy.divergentShards.addAll(divergentShards);
+        copy.unverifiedShards.addAll(unverifiedShards);
         copy.simulateCrash();
         return copy;
     }
@@ -148,6 +150,16 @@ public final class MemoryStateStore implements StateStore {
     }
 
     @Override
+    public synchronized boolean isUnverified(long shard) {
+        return unverifiedShards.contains(shard);
+    }
+
+    @Override
+    public synchronized void markVerified(long shard) {
+        unverifiedShards.remove(shard);
+    }
+
+    @Override
     public synchronized void applySegment(long shard, ShardPosition position, byte[] entries) {
         checkDisk();
         Shard target = getMutableShard(shard);
@@ -202,6 +214,7 @@ public final class MemoryStateStore implements StateStore {
         durableShards.remove(shard);
         corruptShards.remove(shard);
         divergentShards.remove(shard);
+        unverifiedShards.remove(shard);
         imports.remove(shard);
     }
 
@@ -226,6 +239,9 @@ public final class MemoryStateStore implements StateStore {
                 deleteShard(complete.getShard());
                 ((MemoryImport) complete).applyTo(this);
                 persistShard(complete.getShard());
+                if (((MemoryImport) complete).isUnverified()) {
+                    unverifiedShards.add(complete.getShard());
+                }
             }
         }
     }

@@ -66,7 +66,7 @@ final class LargeStartBenchmark implements StoreDisk {
                         run, new CheckpointId(1, RUN_MEGABYTES.length - runs.size()), Long.MIN_VALUE));
             }
             shards.add(new Manifest.ShardEntry(
-                    shard, StoreFixtures.createPosition(RUN_MEGABYTES.length), false, false, runs));
+                    shard, StoreFixtures.createPosition(RUN_MEGABYTES.length), false, false, false, runs));
         }
         device.syncData();
         manifest = new Manifest(1, shards, List.of()).encode();

@@ -3,7 +3,10 @@ package io.keylane.transfer.savepoint;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.node.ClientEnvironment;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
+import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
+import io.keylane.protocol.message.RepairMessage.PinnedDigestResponse;
 import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
 import io.keylane.protocol.message.RunMessage.RunQuery;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class BackupConnection implements MessageHandler, AutoCloseable {
     private static final long TIMEOUT_SECONDS = 30;
 
-    private record OpenRequest(String nodeName, CompletableFuture<Optional<PinnedRunResponse>> response) {}
+    private record OpenRequest(String nodeName, CompletableFuture<Optional<RepairMessage>> response) {}
 
     private final TransferPlan plan;
     private final ClientEnvironment environment;
@@ -36,16 +39,39 @@ final class BackupConnection implements MessageHandler, AutoCloseable {
 
     /** Returns no response if the node is unreachable. */
     Optional<PinnedRunResponse> sendRequest(String nodeName, int shard, @Nullable RunQuery query) {
-        long requestId = nextRequestId.incrementAndGet();
-        OpenRequest request = new OpenRequest(nodeName, new CompletableFuture<>());
-        openRequests.put(requestId, request);
-        environment
-                .getTransport()
-                .sendMessage(
+        return exchangeMessages(
                         nodeName,
                         new PinnedRunRequest(
-                                plan.jobId(), requestId, JobProgress.NONE, plan.checkpoint(), shard, query));
-        Optional<PinnedRunResponse> response = request.response
+                                plan.jobId(),
+                                nextRequestId.incrementAndGet(),
+                                JobProgress.NONE,
+                                plan.checkpoint(),
+                                shard,
+                                query))
+                .map(PinnedRunResponse.class::cast);
+    }
+
+    /** Returns no response if the node is unreachable. */
+    Optional<PinnedDigestResponse> requestDigest(String nodeName, int shard, byte[] fromKey) {
+        return exchangeMessages(
+                        nodeName,
+                        new PinnedDigestRequest(
+                                plan.jobId(),
+                                nextRequestId.incrementAndGet(),
+                                JobProgress.NONE,
+                                plan.checkpoint(),
+                                shard,
+                                plan.expiryLimit(),
+                                fromKey))
+                .map(PinnedDigestResponse.class::cast);
+    }
+
+    private Optional<RepairMessage> exchangeMessages(String nodeName, RepairMessage message) {
+        long requestId = message.requestId();
+        OpenRequest request = new OpenRequest(nodeName, new CompletableFuture<>());
+        openRequests.put(requestId, request);
+        environment.getTransport().sendMessage(nodeName, message);
+        Optional<RepairMessage> response = request.response
                 .completeOnTimeout(Optional.empty(), TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
         openRequests.remove(requestId);
@@ -54,7 +80,7 @@ final class BackupConnection implements MessageHandler, AutoCloseable {
 
     @Override
     public void handleMessage(String senderName, Message message) {
-        if (message instanceof PinnedRunResponse response) {
+        if (message instanceof RepairMessage response) {
             OpenRequest request = openRequests.get(response.requestId());
             if (request != null) {
                 request.response.complete(Optional.of(response));

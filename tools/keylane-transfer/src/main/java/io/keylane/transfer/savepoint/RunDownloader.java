@@ -6,10 +6,12 @@ import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.RepairMessage.PinnedDigestResponse;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.storage.scrub.ReplicaDigest;
 import io.keylane.store.StoreException;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import io.keylane.transfer.session.Futures;
@@ -148,8 +150,12 @@ final class RunDownloader implements SharedDownload.Downloader {
 
     /** The replicas' newest runs differ, so each savepoint prefers the same one. */
     private void downloadShard(BackupConnection connection, int shard) throws IOException {
-        for (int replicaIndex = 0; replicaIndex < Placement.REPLICA_COUNT; replicaIndex++) {
-            if (tryDownloadShard(connection, getReplicaName(shard, replicaIndex), shard)) {
+        List<String> nodeNames = IntStream.range(0, Placement.REPLICA_COUNT)
+                .mapToObj(replicaIndex -> getReplicaName(shard, replicaIndex))
+                .toList();
+        var selection = new SourceSelection(shard, nodeNames, nodeName -> readDigest(connection, nodeName, shard));
+        for (String nodeName : nodeNames) {
+            if (selection.isSource(nodeName) && tryDownloadShard(connection, nodeName, shard)) {
                 return;
             }
         }
@@ -157,11 +163,34 @@ final class RunDownloader implements SharedDownload.Downloader {
                 "No storage node served shard=%d of checkpoint %s".formatted(shard, plan.checkpoint()));
     }
 
-    private boolean tryDownloadShard(BackupConnection connection, String nodeName, int shard) throws IOException {
+    /** Returns nothing if the node is unreachable or lacks the snapshot. */
+    private Optional<ReplicaDigest> readDigest(BackupConnection connection, String nodeName, int shard) {
         Polling.waitUntil(
                 PIN_DELAY,
                 () -> System.nanoTime() - startNanos > PIN_DELAY.toNanos()
                         || sendRequest(connection, nodeName, shard, null) != null);
+        long checksumSum = 0;
+        byte[] fromKey = new byte[0];
+        while (!unreachableNodes.contains(nodeName)) {
+            PinnedDigestResponse page =
+                    connection.requestDigest(nodeName, shard, fromKey).orElse(null);
+            if (page == null) {
+                unreachableNodes.add(nodeName);
+            }
+            if (page == null || !page.isAvailable()) {
+                break;
+            }
+            checksumSum += page.checksumSum();
+            fromKey = page.nextKey();
+            recordBytes(0);
+            if (fromKey.length == 0) {
+                return Optional.of(new ReplicaDigest(Long.toHexString(checksumSum), page.isUnverified()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean tryDownloadShard(BackupConnection connection, String nodeName, int shard) throws IOException {
         PinnedRunResponse listing = sendRequest(connection, nodeName, shard, null);
         if (listing == null) {
             return false;

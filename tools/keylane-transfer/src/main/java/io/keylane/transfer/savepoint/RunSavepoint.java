@@ -88,7 +88,8 @@ final class RunSavepoint implements Savepoint {
                         placement,
                         directory,
                         null,
-                        RunFile.COMPRESSOR_VERSION));
+                        RunFile.COMPRESSOR_VERSION,
+                        Long.MIN_VALUE));
     }
 
     private void restoreShards(ImportSession session, Function<Placement, TransferPlan> planFactory)

@@ -96,7 +96,8 @@ public final class SavepointWriter {
                         pin.placement(),
                         directory,
                         baseDirectory,
-                        RunFile.COMPRESSOR_VERSION))
+                        RunFile.COMPRESSOR_VERSION,
+                        pin.eventTime().expiryLimit()))
                 .toSavepointRuns();
         runs.deleteOtherFiles(directory);
         // An assistant may have written to a local directory with the same path.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checkpoint the pinned one for a savepoint, and the one that the nodes wait for in a restore
  * @param directory the savepoint's absolute path, which is the same on all machines, as is {@code baseDirectory}
+ * @param expiryLimit the comparison of replicas omits the entries that are expired at it
  */
 record TransferPlan(
         boolean isRestore,
@@ -18,7 +19,8 @@ record TransferPlan(
         Placement placement,
         Path directory,
         @Nullable Path baseDirectory,
-        String compressorVersion) {
+        String compressorVersion,
+        long expiryLimit) {
     TransferPlan {
         directory = directory.toAbsolutePath();
         baseDirectory = baseDirectory == null ? null : baseDirectory.toAbsolutePath();

@@ -36,7 +36,8 @@ class SharedDownloadTest {
                         placement,
                         directory.resolve("savepoint"),
                         null,
-                        RunFile.COMPRESSOR_VERSION));
+                        RunFile.COMPRESSOR_VERSION,
+                        Long.MIN_VALUE));
     }
 
     private static DownloadedShards claimShards(SharedDownload.Claims claims, int endShard) throws IOException {

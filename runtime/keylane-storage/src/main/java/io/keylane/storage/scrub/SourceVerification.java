@@ -1,0 +1,157 @@
+package io.keylane.storage.scrub;
+
+import io.keylane.protocol.message.ScrubMessage.DigestResponse;
+import io.keylane.protocol.message.ScrubMessage.DivergenceNotice;
+import io.keylane.storage.replica.JobControl;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the replica from which this node copies a shard with the shard's other replicas. The comparison may use a later
+ * epoch than the snapshot, because the segments in between replace the same entries in the copy.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class SourceVerification {
+    /** Digests are read at this multiple of the repair rate, because each copied shard takes two. */
+    public static final int RATE_FACTOR = 2;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SourceVerification.class);
+    private static final int TIMEOUT_FACTOR = 5;
+
+    public enum Result {
+        PENDING,
+        VERIFIED,
+        /** No replica contradicts the source, but none confirms it either. */
+        UNVERIFIED,
+        /** Another replica must be the source. */
+        REJECTED,
+        /** The replicas differ, and nothing shows which one is correct. */
+        NO_MAJORITY;
+
+        public boolean isAccepted() {
+            return this == VERIFIED || this == UNVERIFIED;
+        }
+    }
+
+    private final StorageContext context;
+    private final JobControl control;
+    private final ShardReplica shard;
+    private final String sourceName;
+    private final Predicate<String> currencyCondition;
+    private final RandomGenerator random;
+    private ReplicaComparison comparison;
+    private int refusalCount;
+    private long nextRequestNanos;
+
+    /** {@code currencyCondition} says whether a peer reports that it serves {@code shard}. */
+    public SourceVerification(
+            StorageContext context,
+            JobControl control,
+            ShardReplica shard,
+            String sourceName,
+            Predicate<String> currencyCondition,
+            RandomGenerator random) {
+        this.context = context;
+        this.control = control;
+        this.shard = shard;
+        this.sourceName = sourceName;
+        this.currencyCondition = currencyCondition;
+        this.random = random;
+        this.comparison = createComparison();
+        this.nextRequestNanos = context.getNanos();
+        sendRequestsIfDue();
+    }
+
+    /** Returns the silence after which either side of a comparison abandons the other. */
+    static long getTimeoutNanos(StorageContext context) {
+        return TIMEOUT_FACTOR * context.getSettings().repair().timeoutNanos();
+    }
+
+    /** The request must reach each replica before that one applies the epoch, so each refusal extends the lead. */
+    private ReplicaComparison createComparison() {
+        JobControl.CommitRate rate = control.getCommitRate();
+        long epoch = rate.epoch() + (control.isStalled() ? 0 : rate.recentEpochCount() + refusalCount);
+        return new ReplicaComparison(
+                ReplicaComparison.createRequest(control, random.nextLong(), shard.getIndex(), epoch, true),
+                shard.getPeers().stream()
+                        .filter(name ->
+                                name.equals(sourceName) || shard.getReplicas().contains(name))
+                        .toList(),
+                context.getNanos());
+    }
+
+    /** Called periodically. */
+    public void sendRequestsIfDue() {
+        boolean isPending = getResult() == Result.PENDING;
+        boolean isRefused = listAwaitedNodes().stream().anyMatch(comparison::hasRefused);
+        boolean isEpochUnreachable = control.isStalled()
+                && control.getCommitRate().epoch() < comparison.getRequest().epoch();
+        if (isPending && (isRefused || isEpochUnreachable)) {
+            refusalCount += isRefused ? 1 : 0;
+            comparison = createComparison();
+            nextRequestNanos = context.getNanos();
+        }
+        // A decided comparison is still requested, so that its replicas accept the notice of reportDivergence.
+        if (getResult() != Result.VERIFIED && context.getNanos() - nextRequestNanos >= 0) {
+            nextRequestNanos =
+                    context.getNanos() + context.getSettings().repair().timeoutNanos() / 2;
+            comparison.getNodeNames().forEach(name -> context.sendMessage(name, comparison.getRequest()));
+        }
+    }
+
+    public void handleResponse(String peer, DigestResponse response) {
+        comparison.addResponse(peer, response, context.getNanos());
+    }
+
+    /** Returns the replicas that are in service and have not sent their digest. */
+    private List<String> listAwaitedNodes() {
+        return comparison.getNodeNames().stream()
+                .filter(name -> !comparison.getDigests().containsKey(name)
+                        && currencyCondition.test(name)
+                        && !comparison.isSilent(name, context.getNanos(), getTimeoutNanos(context)))
+                .toList();
+    }
+
+    public Result getResult() {
+        Map<String, ReplicaDigest> digests = comparison.getDigests();
+        ReplicaDigest source = digests.get(sourceName);
+        int awaitedCount = listAwaitedNodes().size();
+        if (source != null && ReplicaDigest.isConfirmed(source.value(), digests.values())) {
+            return Result.VERIFIED;
+        } else if (digests.size() + awaitedCount < 2) {
+            return Result.UNVERIFIED;
+        } else if (awaitedCount > 0) {
+            return Result.PENDING;
+        }
+        Optional<String> majority = ReplicaDigest.findMajority(digests.values());
+        if (majority.isEmpty()) {
+            return Result.NO_MAJORITY;
+        }
+        return source != null && source.value().equals(majority.get()) ? Result.UNVERIFIED : Result.REJECTED;
+    }
+
+    /** Ends the comparison. If it has found a replica that the others outvote, that one is repaired. */
+    public void reportDivergence() {
+        List<String> divergentNodes = comparison.findDivergentNodes();
+        if (!divergentNodes.isEmpty()) {
+            LOGGER.error(
+                    "The replicas of shard {} of job {} differ: {}",
+                    shard.getIndex(),
+                    comparison.getRequest().jobId(),
+                    comparison.getDigests());
+        }
+        if (divergentNodes.size() == 1) {
+            context.sendMessage(
+                    divergentNodes.get(0),
+                    new DivergenceNotice(comparison.getRequest().batchId(), shard.getIndex()));
+        }
+    }
+}
