@@ -15,9 +15,10 @@ the progress starts again there. So a checkpoint now stores what the tasks repor
 
 **Rejected.** Counting every first step as a day: each new job, and each job with an added operator, would keep all expired state for a day.
 
-**Remains.** If the very first watermark of a new job is wrong, a further advance confirms it, and storage reclaims what the job wrote before it. A task does not know the event times of those records.
-The same holds for an added operator whose first watermark is wrong, but below the confirmed one. `OperatorWatermarksTest.holdsLimitBeforeWrongFirstWatermarkOfNewJob` is expected to fail.
+**The very first watermark.** No earlier watermark shows its step, so a first version of this fix let any advance confirm it. But a task knows the event time of each entry with a TTL that it writes.
+`ReclaimOrigin` keeps the earliest one and the first watermark, and the difference counts as a jump. Entries that are written after the first watermark count too, because the early record may come first; the limit then falls.
+Tasks see different entries, so a checkpoint stores the widest jump of all. The former expected failure gave the task no entry, and so nothing to lose; it now writes one.
 
-**Tests.** `OperatorWatermarksTest`, `RecoveryPointTest`, `ReclaimProgressTest.treatsFirstStepAsJumpAfterLoweringWithoutConfirmedWatermark` and `WatermarkScenarioTest.restoresAllStateAfterEarlyRecordAndAddedOperator`.
+**Tests.** `OperatorWatermarksTest`, `RecoveryPointTest`, `ReclaimProgressTest.treatsFirstStepAsJumpAfterLoweringWithoutConfirmedWatermark` and `WatermarkScenarioTest.restoresAllStateAfterEarlyRecordAndAddedOperator` and `restoresAllStateAfterWrongFirstWatermark`.
 
-**Cost.** After an import without watermarks, storage reclaims nothing for a day of event time or of processing time, whichever ends first. Not measured.
+**Cost.** After an import without watermarks, storage reclaims nothing for a day of event time or of processing time, whichever ends first. So does a job that writes an entry whose event time is a day before its first watermark, and for a shorter time after a smaller difference. Not measured.

@@ -105,7 +105,8 @@ public record EventTimeState(
                 Math.min(expiryLimit, Arrays.stream(keyGroupWatermarks).min().orElseThrow());
         EventTimeState state = reclaimProgress == null && watermark != Long.MIN_VALUE
                 ? new EventTimeState(operators, expiryLimit, ReclaimProgress.startAt(watermark))
-                : this;
+                : new EventTimeState(
+                        operators, expiryLimit, reclaimProgress == null ? null : reclaimProgress.dropConfirmedOrigin());
         for (String operator : operatorNames) {
             state = state.raiseWatermarks(new OperatorEntry(operator, Kind.EFFECTIVE, keyGroupWatermarks));
         }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param watermark the job's highest watermark
  * @param remainingAdvanceCount the further epochs in which the watermark must advance to confirm {@code candidate}
  * @param maxStepMillis the largest advance since {@code candidate}, up to {@link #MAX_DELAY}
+ * @param origin null once the first watermark needs no confirmation
  */
 public record ReclaimProgress(
         long limit,
@@ -21,12 +22,13 @@ public record ReclaimProgress(
         long confirmingWatermark,
         long watermark,
         int remainingAdvanceCount,
-        long maxStepMillis) {
+        long maxStepMillis,
+        @Nullable ReclaimOrigin origin) {
     public static final ReclaimProgress INITIAL = startAt(Long.MIN_VALUE);
 
     /** For existing state without a valid watermark. The first step from it is a jump of {@link #MAX_DELAY}. */
     public static final ReclaimProgress UNCONFIRMED =
-            new ReclaimProgress(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE + 1, 0, 0);
+            new ReclaimProgress(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE + 1, 0, 0, null);
 
     private static final int ADVANCE_COUNT_AFTER_JUMP = 16;
     private static final long MIN_JUMP_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -35,7 +37,22 @@ public record ReclaimProgress(
     public static final Duration MAX_DELAY = Duration.ofDays(1);
 
     static ReclaimProgress startAt(long limit) {
-        return new ReclaimProgress(limit, limit, limit, limit, 0, 0);
+        return new ReclaimProgress(limit, limit, limit, limit, 0, 0, null);
+    }
+
+    public ReclaimProgress withOrigin(@Nullable ReclaimOrigin newOrigin) {
+        return new ReclaimProgress(
+                limit, candidate, confirmingWatermark, watermark, remainingAdvanceCount, maxStepMillis, newOrigin);
+    }
+
+    /** Returns the watermark up to which storage may reclaim. It falls when an entry shows that the first watermark was a jump. */
+    public long getEffectiveLimit() {
+        return origin == null || origin.isConfirmedBy(limit) ? limit : Math.min(limit, origin.earliestTime());
+    }
+
+    /** Returns the progress before an added operator's first watermark. */
+    ReclaimProgress dropConfirmedOrigin() {
+        return origin != null && origin.isConfirmedBy(limit) ? withOrigin(null) : this;
     }
 
     /** Returns the progress after an epoch in which the job's watermark was {@code newWatermark}. */
@@ -53,7 +70,8 @@ public record ReclaimProgress(
                 confirmingWatermark,
                 newWatermark,
                 Math.max(0, remainingAdvanceCount - 1),
-                Math.max(maxStepMillis, stepMillis));
+                Math.max(maxStepMillis, stepMillis),
+                origin);
         return advanced.remainingAdvanceCount == 0 && newWatermark >= confirmingWatermark
                 ? advanced.confirmCandidate()
                 : advanced;
@@ -67,20 +85,22 @@ public record ReclaimProgress(
                 watermark + maxStepMillis,
                 watermark,
                 maxStepMillis >= MIN_JUMP_MILLIS ? ADVANCE_COUNT_AFTER_JUMP : 0,
-                0);
+                0,
+                origin);
     }
 
     /** Returns the progress after all watermarks were lowered to {@code maxWatermark}. */
     public ReclaimProgress lowerTo(long maxWatermark) {
-        return limit == Long.MIN_VALUE ? UNCONFIRMED : startAt(Math.min(limit, maxWatermark));
+        return limit == Long.MIN_VALUE ? UNCONFIRMED : startAt(Math.min(getEffectiveLimit(), maxWatermark));
     }
 
-    /** Returns the further of two tasks' progress. Both follow the same watermark, so either is valid for the job. */
+    /** Returns the further of two tasks' progress. Both follow the same watermark, so either is valid for the job. Their origins differ. */
     public static @Nullable ReclaimProgress selectLater(
             @Nullable ReclaimProgress left, @Nullable ReclaimProgress right) {
         if (left == null || right == null) {
             return left == null ? right : left;
         }
-        return (left.limit == right.limit ? left.watermark > right.watermark : left.limit > right.limit) ? left : right;
+        boolean isLeftLater = left.limit == right.limit ? left.watermark > right.watermark : left.limit > right.limit;
+        return (isLeftLater ? left : right).withOrigin(ReclaimOrigin.mergeOrigins(left.origin, right.origin));
     }
 }

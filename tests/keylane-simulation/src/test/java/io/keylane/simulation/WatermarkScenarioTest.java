@@ -119,6 +119,17 @@ class WatermarkScenarioTest {
     }
 
     @Test
+    void restoresAllStateAfterWrongFirstWatermark() {
+        startWorker();
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+        sendEvent(new Event("key", 100, ""));
+        startWorker();
+        IntStream.range(1, 4).forEach(index -> sendEvent(new Event("other", WRONG_TIME_MILLIS + index, "")));
+
+        assertThat(lowerWatermark(50).restoredEntryCount()).isEqualTo(1);
+    }
+
+    @Test
     void reclaimsStateWhileWatermarkAdvancesAcrossWorkerRestarts() {
         for (int index = 0; index < 60; index++) {
             if (index % 10 == 0) {

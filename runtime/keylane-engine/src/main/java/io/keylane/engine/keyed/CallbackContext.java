@@ -258,6 +258,10 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         Codecs.writeValue(serializer, Objects.requireNonNull(value, "value"), valueWriter);
         SizeLimits.checkValueSize("state value", valueWriter.getSize());
         long expiry = state.computeExpiry(value);
+        if (expiry != State.NO_EXPIRY) {
+            services.watermarks.recordEntryTime(
+                    Math.max(expiry, Long.MIN_VALUE + state.getTtlMillis()) - state.getTtlMillis());
+        }
         Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, valueWriter.getSize(), expiry);
         getWriteSet().checkGrowth(services.maxWriteBytes);
     }

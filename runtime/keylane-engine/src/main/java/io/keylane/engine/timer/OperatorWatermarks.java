@@ -3,6 +3,7 @@ package io.keylane.engine.timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.ReclaimOrigin;
 import io.keylane.protocol.ReclaimProgress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,11 @@ public final class OperatorWatermarks {
     private ReclaimProgress reclaimProgress;
     private boolean hasStagedEpoch;
     private long candidateNanos;
+    /** When the first epoch with a watermark was staged, or the one before it. */
+    private long firstEpochNanos;
+
+    /** Whether the job or an added operator has had no watermark in any attempt. */
+    private final boolean isNewInput;
 
     public OperatorWatermarks(int taskIndex, int[] keyGroupOwners, long[] keyGroupWatermarks, EventTimeState restored) {
         this.taskIndex = taskIndex;
@@ -43,6 +49,22 @@ public final class OperatorWatermarks {
                 restored.reclaimProgress(),
                 ReclaimProgress.INITIAL.advanceTo(
                         Arrays.stream(keyGroupWatermarks).min().orElseThrow()));
+        isNewInput = Arrays.stream(keyGroupWatermarks).min().orElseThrow() == Long.MIN_VALUE;
+        if (isNewInput) {
+            extendOrigin(ReclaimOrigin.INITIAL);
+        }
+    }
+
+    private void extendOrigin(ReclaimOrigin origin) {
+        reclaimProgress = reclaimProgress.withOrigin(ReclaimOrigin.mergeOrigins(reclaimProgress.origin(), origin));
+    }
+
+    /** Notes that an entry with a TTL and the event time {@code timeMillis} is written. */
+    public void recordEntryTime(long timeMillis) {
+        ReclaimOrigin origin = reclaimProgress.origin();
+        if (origin != null && timeMillis < origin.earliestTime()) {
+            extendOrigin(new ReclaimOrigin(Long.MIN_VALUE, timeMillis));
+        }
     }
 
     /** Returns the restored watermarks of {@code operator} by key group. */
@@ -63,7 +85,10 @@ public final class OperatorWatermarks {
 
     public void raiseExpiryLimit(long watermark) {
         if (inputWatermark == Long.MIN_VALUE && isReclaimOrigin(watermark)) {
-            reclaimProgress = ReclaimProgress.INITIAL.advanceTo(watermark);
+            reclaimProgress = ReclaimProgress.INITIAL.advanceTo(watermark).withOrigin(reclaimProgress.origin());
+        }
+        if (isNewInput && inputWatermark == Long.MIN_VALUE && watermark != Long.MIN_VALUE) {
+            extendOrigin(new ReclaimOrigin(watermark, Long.MAX_VALUE));
         }
         expiryLimit = Math.max(expiryLimit, watermark);
         inputWatermark = Math.max(inputWatermark, watermark);
@@ -76,8 +101,7 @@ public final class OperatorWatermarks {
     private boolean isReclaimOrigin(long firstWatermark) {
         return firstWatermark != Long.MIN_VALUE
                 && (reclaimProgress.watermark() == Long.MIN_VALUE
-                        || (firstWatermark < reclaimProgress.limit()
-                                && Arrays.stream(keyGroupWatermarks).min().orElseThrow() == Long.MIN_VALUE));
+                        || (firstWatermark < reclaimProgress.limit() && isNewInput));
     }
 
     public ReclaimProgress getReclaimProgress() {
@@ -88,6 +112,12 @@ public final class OperatorWatermarks {
     public long advanceReclaimLimit(long nowNanos) {
         long candidate = reclaimProgress.candidate();
         reclaimProgress = reclaimProgress.advanceTo(inputWatermark);
+        if (!hasStagedEpoch || inputWatermark == Long.MIN_VALUE) {
+            firstEpochNanos = nowNanos;
+        } else if (reclaimProgress.origin() != null
+                && nowNanos - firstEpochNanos >= ReclaimProgress.MAX_DELAY.toNanos()) {
+            reclaimProgress = reclaimProgress.withOrigin(null);
+        }
         if (!hasStagedEpoch || reclaimProgress.candidate() != candidate) {
             hasStagedEpoch = true;
             candidateNanos = nowNanos;
@@ -95,7 +125,7 @@ public final class OperatorWatermarks {
             reclaimProgress = reclaimProgress.confirmCandidate();
             candidateNanos = nowNanos;
         }
-        return reclaimProgress.limit();
+        return reclaimProgress.getEffectiveLimit();
     }
 
     /**

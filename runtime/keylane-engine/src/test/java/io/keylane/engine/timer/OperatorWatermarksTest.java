@@ -1,10 +1,10 @@
 package io.keylane.engine.timer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.ReclaimProgress;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,13 +24,59 @@ class OperatorWatermarksTest {
         assertThat(completeEpochsFrom(START_MILLIS + JUMP_MILLIS)).isEqualTo(START_MILLIS);
     }
 
-    /** Expected to fail: a task does not know the event times that precede the first watermark of a new job. */
     @Test
     void holdsLimitBeforeWrongFirstWatermarkOfNewJob() {
-        long limit = completeEpochsFrom(START_MILLIS + JUMP_MILLIS);
+        watermarks.recordEntryTime(START_MILLIS);
+        assertThat(completeEpochsFrom(START_MILLIS + JUMP_MILLIS)).isLessThanOrEqualTo(START_MILLIS);
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(limit).isLessThanOrEqualTo(START_MILLIS));
+        watermarks = startAttempt(START_MILLIS + JUMP_MILLIS + 100);
+        assertThat(completeEpochsFrom(START_MILLIS + JUMP_MILLIS + 100)).isLessThanOrEqualTo(START_MILLIS);
+
+        long confirmingMillis = START_MILLIS + JUMP_MILLIS + ReclaimProgress.MAX_DELAY.toMillis();
+        completeEpochsFrom(confirmingMillis);
+        assertThat(completeEpochsFrom(confirmingMillis + ReclaimProgress.MAX_DELAY.toMillis()))
+                .isGreaterThanOrEqualTo(confirmingMillis);
+    }
+
+    @Test
+    void lowersLimitIfValidRecordsFollowConfirmedFirstWatermark() {
+        assertThat(completeEpochsFrom(START_MILLIS + JUMP_MILLIS)).isGreaterThan(START_MILLIS + JUMP_MILLIS);
+
+        watermarks.recordEntryTime(START_MILLIS);
+
+        assertThat(watermarks.advanceReclaimLimit(0)).isEqualTo(START_MILLIS);
+        assertThat(watermarks.advanceReclaimLimit(ReclaimProgress.MAX_DELAY.toNanos()))
+                .isGreaterThan(START_MILLIS + JUMP_MILLIS);
+    }
+
+    @Test
+    void keepsEntryTimeOfOtherTaskAndOfAttemptWithoutWatermark() {
+        OperatorWatermarks otherTask = startAttempt(Long.MIN_VALUE);
+        otherTask.recordEntryTime(START_MILLIS);
+        state = new EventTimeState(
+                List.of(),
+                Long.MIN_VALUE,
+                ReclaimProgress.selectLater(otherTask.getReclaimProgress(), watermarks.getReclaimProgress()));
+
+        watermarks = startAttempt(Long.MIN_VALUE);
+
+        assertThat(completeEpochsFrom(START_MILLIS + JUMP_MILLIS)).isEqualTo(START_MILLIS);
+    }
+
+    @Test
+    void reclaimsSoonAfterValidFirstWatermark() {
+        watermarks.recordEntryTime(START_MILLIS - 50);
+
+        assertThat(completeEpochsFrom(START_MILLIS)).isEqualTo(START_MILLIS + 99);
+    }
+
+    @Test
+    void holdsLimitBeforeWrongFirstWatermarkOfAddedOperator() {
+        completeEpochsFrom(START_MILLIS + 2 * JUMP_MILLIS);
+        addOperator(START_MILLIS + 2 * JUMP_MILLIS + 100);
+        watermarks.recordEntryTime(START_MILLIS);
+
+        assertThat(completeEpochsFrom(START_MILLIS + JUMP_MILLIS)).isEqualTo(START_MILLIS);
     }
 
     @Test
@@ -80,6 +126,6 @@ class OperatorWatermarksTest {
             var summary = new EpochSummary(List.of(), watermark, List.of(), watermarks.getReclaimProgress());
             state = state.advanceTo(summary, OWNERS, new long[] {watermark});
         }
-        return watermarks.getReclaimProgress().limit();
+        return watermarks.advanceReclaimLimit(0);
     }
 }
