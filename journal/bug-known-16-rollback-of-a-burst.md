@@ -26,5 +26,4 @@ So the simulation still accepts `OverloadException` as the cause of a restart.
 
 - 2,000 source records that each make a chained operator write 400 KB ended a worker with a heap of 512 MiB with `OutOfMemoryError` in one of four runs, on overloaded cores, within about 6 s of the burst.
   Its log was not kept, so it is unknown whether that preceded the rollback. Two unchecked leads: the detector ends only its own task at once, and the budget does not count the copies that splitting and staging an epoch make.
-- `TaskPropertyTest` fails with `-Dseeds=991093` and `991228` on this rollback, which its harness does not restart. With `991001` it misses its 30 simulated minutes, and passes with 600. All three also fail without the flow control fixes.
 - A burst of external calls on many keys has no detector. After cheap records, a checkpoint waits until the concurrency limit has passed all of them. This is from the code.

@@ -10,8 +10,10 @@ import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.state.State;
+import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources, both kinds of timers and chained operators wait for their consumers, and do not starve each other. */
@@ -28,10 +31,13 @@ class BackpressureScenarioTest {
     private static final int PARTITION_COUNT = 4;
     private static final long TIMER_MILLIS = 1000;
 
-    private final CustomJobCluster cluster =
+    private CustomJobCluster cluster =
             new CustomJobCluster(new ScriptedFunction(), PARTITION_COUNT, StorageSettings.DEFAULT);
     private Duration callTime = Duration.ofMillis(100);
     private int callCount;
+
+    /** If positive, the time of all timers of the command "processing-timer". */
+    private long processingTimerMillis;
 
     @Test
     void readsBacklogWhileProcessingTimersStayOverdue() {
@@ -101,20 +107,87 @@ class BackpressureScenarioTest {
         assertThat(getAttempt()).isEqualTo(1);
     }
 
-    /** Expected to fail: timers of one time are sorted by key, and a key with 5 s of timers exceeds the highest bound. */
-    @Test
-    void failsToRunSlowKeysConcurrentlyIfTimersExceedDrainTime() {
+    @ParameterizedTest(name = "{0} keyCount={1} timersPerKey={2}")
+    @CsvSource({"timer:call,40,50", "timer:call,4,150", "processing-timer:call,40,50", "processing-timer:call,4,150"})
+    void runsSlowKeysConcurrentlyIfTimersExceedDrainTime(String command, int keyCount, int timersPerKey) {
         cluster.function = new ScriptedFunction(1000);
-        IntStream.range(0, 2000)
-                .forEach(index -> cluster.input.appendRecord(0, new Event("key-" + index % 40, 0, "timer:call")));
+        int timerCount = keyCount * timersPerKey;
+        processingTimerMillis = SimulatedNode.START_EPOCH_MILLIS + 5000;
+        IntStream.range(0, timerCount)
+                .forEach(index -> cluster.input.appendRecord(0, new Event("key-" + index % keyCount, 0, command)));
+        startWorkers(1);
+        cluster.commitInput();
+        advanceWatermark(TIMER_MILLIS);
+        cluster.runUntil(() -> callCount > 0);
+        long startNanos = cluster.simulation.getNanos();
+
+        assertThat(measureLongestCheckpointGap(() -> callCount >= timerCount)).isLessThan(Duration.ofSeconds(3));
+
+        assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos))
+                .isLessThan(callTime.multipliedBy(timersPerKey).plusSeconds(8));
+        assertThat(callCount).isEqualTo(timerCount);
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @Test
+    void runsSlowKeysConcurrentlyIfTheirTimersHaveSuccessiveTimes() {
+        cluster.function = new ScriptedFunction(1000);
+        IntStream.range(0, 5000)
+                .forEach(index ->
+                        cluster.input.appendRecord(0, new Event("key-" + index / 50, index / 50, "timer:call")));
         startWorkers(1);
         cluster.commitInput();
 
-        advanceWatermark(TIMER_MILLIS);
-        cluster.simulation.runFor(Duration.ofSeconds(20));
+        advanceWatermark(2 * TIMER_MILLIS);
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(callCount).isGreaterThanOrEqualTo(2000));
+        // One key after another would take 250 s on each of the two tasks.
+        cluster.simulation.runUntil(() -> callCount >= 5000, Duration.ofSeconds(25));
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @Test
+    void completesCheckpointsDuringInterleavedTimersOfSlowKeys() {
+        cluster.function = new ScriptedFunction(1000);
+        IntStream.range(0, 2000)
+                .forEach(index -> cluster.input.appendRecord(0, new Event("key-" + index % 20, index, "timer:call")));
+        startWorkers(1);
+        cluster.commitInput();
+
+        advanceWatermark(3 * TIMER_MILLIS);
+
+        assertThat(measureLongestCheckpointGap(() -> callCount >= 2000)).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void requestsCheckpointsWhileTimersWaitForChainedOperator() {
+        cluster = new CustomJobCluster(
+                new ScriptedFunction(),
+                PARTITION_COUNT,
+                StorageSettings.DEFAULT,
+                new CoordinatorSettings.Checkpoints(Duration.ofSeconds(1), Duration.ofSeconds(5), 8));
+        cluster.chainedFunction = new ScriptedFunction();
+        appendRecords(10_000, "key-", "timer:emit:emit:");
+        startWorkers(1);
+        cluster.commitInput();
+        advanceWatermark(TIMER_MILLIS);
+        cluster.runUntil(() -> !cluster.getOutputs().isEmpty());
+
+        // The limit of the chained operator needs ten checkpoints to double from 8 to 10,000.
+        cluster.simulation.runUntil(() -> cluster.getOutputs().size() == 10_000, Duration.ofSeconds(3));
+    }
+
+    @Test
+    void doesNotRollBackForLateTimersOfOneRecord() {
+        startWorkers(1);
+        advanceWatermark(2 * TIMER_MILLIS);
+        cluster.commitInput();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        cluster.input.appendRecord(0, new Event("slow", 0, "timers:call"));
+        cluster.commitInput();
+
+        assertThat(callCount).isEqualTo(100);
+        assertThat(getAttempt()).isEqualTo(1);
     }
 
     @Test
@@ -305,8 +378,14 @@ class BackpressureScenarioTest {
                 switch (command.split(":", 2)[0]) {
                     case "emit" -> context.emit(argument);
                     case "timer" -> context.setTimer(timeMillis + TIMER_MILLIS, createTag(argument));
+                    case "timers" ->
+                        IntStream.range(0, 100).forEach(index -> context.setTimer(timeMillis, createTag(argument)));
                     case "processing-timer" ->
-                        context.setProcessingTimer(context.getProcessingTime() + TIMER_MILLIS, createTag(argument));
+                        context.setProcessingTimer(
+                                processingTimerMillis > 0
+                                        ? processingTimerMillis
+                                        : context.getProcessingTime() + TIMER_MILLIS,
+                                createTag(argument));
                     case "call" -> {
                         CallFuture<String> response = context.callAsync(call, "");
                         context.continueWith(next -> next.emit(response.get()));

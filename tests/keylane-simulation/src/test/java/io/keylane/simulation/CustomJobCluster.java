@@ -64,12 +64,22 @@ final class CustomJobCluster implements Job {
     KeyedFunction<String, Event, String> function;
 
     private final StorageSettings storage;
+    private final CoordinatorSettings.Checkpoints checkpoints;
     final FakeDestination destination = new FakeDestination();
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final SimulatedLog log = new SimulatedLog(simulation, COORDINATOR_NAMES);
 
     /** Starts the coordinators and storage nodes. */
     CustomJobCluster(KeyedFunction<String, Event, String> function, int partitionCount, StorageSettings storage) {
+        this(function, partitionCount, storage, CoordinatorSettings.Checkpoints.DEFAULTS);
+    }
+
+    CustomJobCluster(
+            KeyedFunction<String, Event, String> function,
+            int partitionCount,
+            StorageSettings storage,
+            CoordinatorSettings.Checkpoints checkpoints) {
+        this.checkpoints = checkpoints;
         this.function = function;
         this.input = new InputLog<>(partitionCount);
         this.storage = storage;
@@ -106,8 +116,7 @@ final class CustomJobCluster implements Job {
 
     void startCoordinators() {
         coordinators.clear();
-        var settings = new CoordinatorSettings(
-                4, 1, 3, CoordinatorSettings.Checkpoints.DEFAULTS, CoordinatorSettings.Timeouts.DEFAULTS);
+        var settings = new CoordinatorSettings(4, 1, 3, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
         COORDINATOR_NAMES.forEach(name -> coordinators.add(log.startCoordinator(simulation.startNode(name), settings)));
     }
 

@@ -88,6 +88,7 @@ public class TrackerBenchmark extends EngineBenchmark {
             new OutboxTarget(),
             new KeyMonitor(System::nanoTime, Long.MAX_VALUE, 2, (records, queueLength, drainNanos) -> {}),
             new InputFlows(1, 1, () -> new FlowController(1, 1, new DrainBudget(1, 0), 1, 0)),
+            Long.MAX_VALUE,
             function);
     private final KeyedOperator operator = createOperator(function);
 

@@ -42,6 +42,10 @@ public final class ChainedOutput {
         unsentTimerBytesByEpoch.merge(epoch, byteCount, Long::sum);
     }
 
+    public boolean hasTimerOutput(long epoch) {
+        return unsentTimerBytesByEpoch.containsKey(epoch);
+    }
+
     /** The output of a drained epoch is sent, and then charged to the credit. */
     public void sendEpoch(long epoch) {
         Long byteCount = unsentTimerBytesByEpoch.remove(epoch);

@@ -8,6 +8,7 @@ import io.keylane.engine.timer.TimerChanges;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
+import java.util.Arrays;
 
 /**
  * Applies the write set of a finished invocation to the cache, the timers and the invocation's epoch.
@@ -24,6 +25,7 @@ final class EffectApplier {
     private final CollectionCache collections;
     private final TimerService timers;
     private final DueTimerQueue dueTimers;
+    private final DeferredTimers deferredTimers;
 
     private final EntryCursor entry = new EntryCursor();
     private long finishedRecordCount;
@@ -31,7 +33,13 @@ final class EffectApplier {
     private long timersSetByRecords;
     private long dueTimersSet;
 
-    EffectApplier(StateCache cache, CollectionCache collections, TimerService timers, DueTimerQueue dueTimers) {
+    EffectApplier(
+            StateCache cache,
+            CollectionCache collections,
+            TimerService timers,
+            DueTimerQueue dueTimers,
+            DeferredTimers deferredTimers) {
+        this.deferredTimers = deferredTimers;
         this.cache = cache;
         this.collections = collections;
         this.timers = timers;
@@ -88,6 +96,15 @@ final class EffectApplier {
             return;
         }
         changes.recordChange(queue.key.shard, timerKey, isSet);
+        byte[] firstDeferredKey = deferredTimers.findFirstTimer(queue);
+        if (firstDeferredKey != null && Arrays.compareUnsigned(timerKey, firstDeferredKey) >= 0) {
+            if (isSet) {
+                deferredTimers.addTimer(queue, timerKey);
+            } else {
+                deferredTimers.removeTimer(queue, timerKey);
+            }
+            return;
+        }
         Invocation dueTimer = queue.findTimer(timerKey);
         if (dueTimer != null) {
             dueTimer.isCancelled = !isSet;
@@ -95,6 +112,9 @@ final class EffectApplier {
             long timeMillis = StorageKeys.getTimerTime(timerKey);
             boolean isLate = timeMillis <= cause.watermark;
             Epoch epoch = isLate ? cause.epoch : cause.epoch.findFiringEpoch(timerKey);
+            if (!isLate && queue.hasDeferredEventTimer) {
+                epoch = queue.findEpochForTimer(timerKey, epoch);
+            }
             dueTimersSet += cause.timerKey == null ? 0 : 1;
             dueTimers.enqueueTimer(cause, timerKey, epoch, isLate ? cause.watermark : timeMillis - 1);
         }

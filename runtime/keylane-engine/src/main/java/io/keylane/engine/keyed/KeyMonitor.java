@@ -71,10 +71,6 @@ public final class KeyMonitor {
         return slowKeys.computeDrainableCount(queue, durationNanos);
     }
 
-    double estimateDrainableCount(KeyQueue queue, long durationNanos) {
-        return slowKeys.estimateDrainableCount(queue, durationNanos);
-    }
-
     void recordWait(KeyQueue queue, boolean isCall) {
         slowKeys.recordWait(queue, isCall);
     }

@@ -1,5 +1,7 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.engine.epoch.Epoch;
+import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The pending records and due timers of one key. It exists only while there are any. */
+/** The pending records and due timers of one key. It exists only while there are any, or deferred timers. */
 final class KeyQueue {
     final OperatorKey key;
 
@@ -25,6 +27,12 @@ final class KeyQueue {
 
     /** Whether an owner has waited for a request of one of its callbacks. */
     boolean hasDependentWait;
+
+    /** Whether an event-time timer of the key has been deferred, so that it may have joined a later epoch than the cursor's. */
+    boolean hasDeferredEventTimer;
+
+    /** The earliest event-time timer that has joined the queue. */
+    long firstTimerMillis = Long.MAX_VALUE;
 
     /** The records and timers that have joined the queue, and those of them that have acquired the key. */
     long addedCount;
@@ -89,18 +97,17 @@ final class KeyQueue {
         return (flowMask & (1L << flowIndex)) != 0;
     }
 
-    /** Returns the first blocked records of each partition, and the first event-time timer. */
+    /** Returns the first blocked records of each partition, without timers. */
     List<Invocation> listBlockedRecords(int maxCountPerPartition) {
         List<Invocation> records = new ArrayList<>();
         Map<Integer, Integer> countsByPartition = new HashMap<>();
         forEachBlockedRecord(record -> {
-            if (countsByPartition.merge(record.partition, 1, Integer::sum) <= maxCountPerPartition) {
+            if (!record.isProcessingTimer
+                    && countsByPartition.merge(record.partition, 1, Integer::sum) <= maxCountPerPartition) {
                 records.add(record);
             }
         });
-        if (dueTimers != null) {
-            records.add(dueTimers.firstEntry().getValue());
-        }
+
         return records;
     }
 
@@ -115,8 +122,25 @@ final class KeyQueue {
             dueTimers = new TreeMap<>(Arrays::compareUnsigned);
         }
         dueTimers.put(timerKey, timer);
+        firstTimerMillis = Math.min(firstTimerMillis, StorageKeys.getTimerTime(timerKey));
         addedCount++;
         timerCount++;
+    }
+
+    /** Returns the latest of {@code minEpoch} and the epochs of the waiting invocations that precede {@code timerKey}. */
+    Epoch findEpochForTimer(byte[] timerKey, Epoch minEpoch) {
+        Map.Entry<byte[], Invocation> timer = dueTimers == null ? null : dueTimers.lowerEntry(timerKey);
+        Epoch epoch = timer == null ? minEpoch : selectLaterEpoch(minEpoch, timer.getValue().epoch);
+        for (Invocation record = firstRecord;
+                record != null && !record.followsTimer(timerKey);
+                record = record.nextRecord) {
+            epoch = selectLaterEpoch(epoch, record.epoch);
+        }
+        return epoch;
+    }
+
+    private static Epoch selectLaterEpoch(Epoch first, Epoch second) {
+        return first.getNumber() >= second.getNumber() ? first : second;
     }
 
     /** Returns a due timer that has not started. */

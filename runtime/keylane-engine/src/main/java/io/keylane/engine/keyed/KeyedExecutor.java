@@ -1,7 +1,6 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.function.TimeDomain;
-import io.keylane.api.function.Timer;
 import io.keylane.engine.cache.DirtyEntries;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
@@ -25,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The in-flight tracker: it runs the records and timers of each key in order, and different keys independently.
@@ -36,6 +36,8 @@ import java.util.Objects;
  * <ul>
  *   <li>A record carries its operator's cursor of the moment when it joined its key's queue. Timers below that cursor run
  *       before it, even those that an earlier record sets afterwards.
+ *   <li>All deferred event-time timers have one time, and the cursor's watermark is 1 ms below it. For their key, the cursor
+ *       is at the first of them.
  *   <li>The epochs of a key's invocations never decrease.
  *   <li>An invocation counts as pending in its epoch until all its reads have returned.
  * </ul>
@@ -94,8 +96,8 @@ public final class KeyedExecutor implements TimerExecutor {
     private final FunctionRunner runner;
     private final RunAhead runAhead;
     private final EffectApplier effects;
-    private final TimerQueueLimit eventTimerLimit;
-    private final TimerQueueLimit processingTimerLimit;
+    private final DeferredTimers deferredEventTimers;
+    private final DeferredTimers deferredProcessingTimers;
 
     private final WatermarkEpochs watermarkEpochs = new WatermarkEpochs();
     private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
@@ -115,6 +117,7 @@ public final class KeyedExecutor implements TimerExecutor {
     private long blockedCount;
     private long pendingInputBytes;
     private long slowChainTimerCount;
+    private long deferredTimerMillis;
 
     public KeyedExecutor(
             EpochQueue epochs,
@@ -125,6 +128,7 @@ public final class KeyedExecutor implements TimerExecutor {
             OutboxTarget outboxTarget,
             KeyMonitor monitor,
             InputFlows flows,
+            long maxDeferredBytes,
             Listener listener) {
         this.flows = flows;
         this.monitor = monitor;
@@ -140,10 +144,11 @@ public final class KeyedExecutor implements TimerExecutor {
                     listener.handleProgress();
                 });
         runner = new FunctionRunner(loader, services, outboxTarget);
-        eventTimerLimit = new TimerQueueLimit(monitor);
-        processingTimerLimit = new TimerQueueLimit(monitor);
+        deferredEventTimers = new DeferredTimers(new TimerQueueLimit(monitor, TimeDomain.EVENT_TIME), maxDeferredBytes);
+        deferredProcessingTimers =
+                new DeferredTimers(new TimerQueueLimit(monitor, TimeDomain.PROCESSING_TIME), maxDeferredBytes);
         runAhead = new RunAhead(loader, runner);
-        effects = new EffectApplier(cache, services.collections, timers, this::enqueueDueTimer);
+        effects = new EffectApplier(cache, services.collections, timers, this::enqueueDueTimer, deferredEventTimers);
     }
 
     /** Lets a record request state only once it owns its key. This exists to measure prefetch (journal/ablation.md). */
@@ -186,8 +191,8 @@ public final class KeyedExecutor implements TimerExecutor {
     public void releaseHeldRecords() {
         List<Invocation> records = heldRecords;
         heldRecords = new ArrayList<>();
-        eventTimerLimit.finishEpoch();
-        processingTimerLimit.finishEpoch();
+        deferredEventTimers.finishEpoch();
+        deferredProcessingTimers.finishEpoch();
 
         // A table never shrinks, and one that a burst has enlarged is not in the processor's cache.
         queues = new HashMap<>(queues);
@@ -267,7 +272,30 @@ public final class KeyedExecutor implements TimerExecutor {
 
     @Override
     public boolean canQueueTimer(TimeDomain domain) {
-        return (domain == TimeDomain.EVENT_TIME ? eventTimerLimit : processingTimerLimit).canAcceptTimer();
+        return !getDeferredTimers(domain).isFull();
+    }
+
+    @Override
+    public long getDeferredTimerCount(TimeDomain domain) {
+        return getDeferredTimers(domain).getTimerCount();
+    }
+
+    @Override
+    public long getDeferredTimerMillis() {
+        return deferredTimerMillis;
+    }
+
+    @Override
+    public boolean hasReadyDeferredTimer(TimeDomain domain) {
+        return getDeferredTimers(domain).findReadyQueue() != null;
+    }
+
+    @Override
+    public void startDeferredTimer(TimeDomain domain) {
+        DeferredTimers deferredTimers = getDeferredTimers(domain);
+        KeyQueue queue = Objects.requireNonNull(deferredTimers.findReadyQueue());
+        byte[] timerKey = deferredTimers.takeFirstTimer(queue);
+        queueTimer(queue.key, queue, timerKey, StorageKeys.decodeKey(timerKey));
     }
 
     public long getTimersSetByRecords() {
@@ -275,29 +303,27 @@ public final class KeyedExecutor implements TimerExecutor {
     }
 
     /**
-     * Queues a due timer. A processing-time timer is ordered like a record. Any other sees the watermark just below its time.
-     * Returns false if the timer was already due for its operator: a scan has then loaded it while its key's queue had it.
+     * Queues or defers a due timer, and returns whether it was queued. It is ignored if it was already due for its operator: a
+     * scan has then loaded it while its key's queue had it.
      */
-    boolean submitTimer(Invocation timer) {
-        if (timer.timerKey == null) {
-            startTimer(timer);
-            submitRecord(timer);
-            processingTimerLimit.checkQueue(Objects.requireNonNull(timer.queue));
-            return true;
-        }
-        if (timer.key.operator.getCursor(timer.key.shard, timers.getCursor()).isDue(timer.timerKey)) {
+    boolean submitTimer(OperatorKey key, byte[] timerKey, StorageKeys.DecodedKey decoded) {
+        boolean isEventTimer = !decoded.isProcessingTimer();
+        if (isEventTimer
+                && key.operator.getCursor(key.shard, timers.getCursor()).isDue(timerKey)) {
             return false;
         }
-        KeyQueue queue = queues.get(timer.key);
-        if (queue == null) {
-            queue = new KeyQueue(timer.key);
-            registerQueue(queue);
+        DeferredTimers deferredTimers = isEventTimer ? deferredEventTimers : deferredProcessingTimers;
+        KeyQueue queue = queues.get(key);
+        if (queue == null || !deferredTimers.mustDefer(queue)) {
+            queueTimer(key, queue, timerKey, decoded);
+            return true;
         }
-        timer.setWatermark(((Timer) timer.input).timeMillis() - 1, watermarks.getExpiryLimit());
-        enqueueTimer(queue, timer, watermarkEpochs.getEpoch(timer.watermark));
-        admittedTimers.add(timer);
-        eventTimerLimit.checkQueue(queue);
-        return true;
+        deferredTimers.addTimer(queue, timerKey);
+        if (isEventTimer) {
+            queue.hasDeferredEventTimer = true;
+            deferredTimerMillis = decoded.timeMillis();
+        }
+        return false;
     }
 
     int getQueueLength(OperatorKey key) {
@@ -316,6 +342,34 @@ public final class KeyedExecutor implements TimerExecutor {
         loader.prefetchEntries(readyBatch);
         readyBatch.clear();
         return queueCount;
+    }
+
+    private DeferredTimers getDeferredTimers(TimeDomain domain) {
+        return domain == TimeDomain.EVENT_TIME ? deferredEventTimers : deferredProcessingTimers;
+    }
+
+    private boolean hasDeferredTimers(KeyQueue queue) {
+        return deferredEventTimers.findFirstTimer(queue) != null
+                || deferredProcessingTimers.findFirstTimer(queue) != null;
+    }
+
+    /** A processing-time timer is ordered like a record. Any other sees the watermark just below its time. */
+    private void queueTimer(
+            OperatorKey key, @Nullable KeyQueue existingQueue, byte[] timerKey, StorageKeys.DecodedKey decoded) {
+        Invocation timer = Invocation.createTimer(key, epochs.getOpenEpoch(), timerKey, decoded);
+        if (timer.isProcessingTimer) {
+            startTimer(timer);
+            submitRecord(timer);
+            return;
+        }
+        KeyQueue queue = existingQueue;
+        if (queue == null) {
+            queue = new KeyQueue(key);
+            registerQueue(queue);
+        }
+        timer.setWatermark(decoded.timeMillis() - 1, watermarks.getExpiryLimit());
+        enqueueTimer(queue, timer, watermarkEpochs.getEpoch(timer.watermark));
+        admittedTimers.add(timer);
     }
 
     private InputFlow getFlow(Invocation invocation) {
@@ -361,6 +415,10 @@ public final class KeyedExecutor implements TimerExecutor {
         KeyQueue queue = queues.get(record.key);
         if (queue == null) {
             queue = new KeyQueue(record.key);
+        }
+        byte[] firstDeferredKey = deferredEventTimers.findFirstTimer(queue);
+        if (firstDeferredKey != null) {
+            record.cursor = new TimerCursor(firstDeferredKey, cursor.watermark());
         }
         monitor.countRecord(record);
         record.joinWatermarkEpoch(watermarkEpochs.getEpoch(timers.getCursor().watermark()));
@@ -439,13 +497,15 @@ public final class KeyedExecutor implements TimerExecutor {
             Invocation invocation = queue.peekInvocation();
             if (invocation == null || invocation.outstandingReadCount > 0) {
                 queue.isScheduled = false;
-                if (invocation == null && queue.isRegistered) {
+                if (invocation == null && queue.isRegistered && !hasDeferredTimers(queue)) {
                     queues.remove(queue.key);
                 }
                 return stepCount;
             }
             queue.acquireKey(invocation);
             runStep(queue, invocation);
+            deferredEventTimers.handleCallbackEnd(queue);
+            deferredProcessingTimers.handleCallbackEnd(queue);
         }
         readyQueues.addLast(queue);
         return BATCH_SIZE;
@@ -503,7 +563,8 @@ public final class KeyedExecutor implements TimerExecutor {
         pendingCount--;
         blockedCount -= invocation.isBlocked ? 1 : 0;
         pendingInputBytes -= invocation.byteCount;
-        getFlow(invocation)
-                .finishRecord(invocation.senderIndex, invocation.byteCount, effectBytes, invocation.isBlocked);
+        // A higher limit for timers lengthens no key's queue, because that has its own bound.
+        boolean isBlockedRecord = invocation.isBlocked && !invocation.isProcessingTimer;
+        getFlow(invocation).finishRecord(invocation.senderIndex, invocation.byteCount, effectBytes, isBlockedRecord);
     }
 }

@@ -123,14 +123,6 @@ final class SlowKeys {
                 : computeRecordsPerNano(queue, waits.getFirst()) * durationNanos;
     }
 
-    /** Like {@link #computeDrainableCount}, but needs only one finished record. The result may then be twice too high. */
-    double estimateDrainableCount(KeyQueue queue, long durationNanos) {
-        ArrayDeque<Wait> waits = waitsByQueue.get(queue);
-        return waits != null && queue.startedCount > waits.getFirst().keyFinishedCount()
-                ? computeRecordsPerNano(queue, waits.getFirst()) * durationNanos
-                : computeDrainableCount(queue, durationNanos);
-    }
-
     /** Returns the keys whose queue has reached half of its bound. */
     List<KeyReport> reportKeys() {
         List<KeyReport> reports = new ArrayList<>();
@@ -147,12 +139,14 @@ final class SlowKeys {
 
     /** Returns the overload that a new wait continues or starts, and reports one that has lasted. */
     private @Nullable Overload checkOverload(KeyQueue queue, ArrayDeque<Wait> waits) {
-        double drainNanos = queue.getLength() / computeRecordsPerNano(queue, waits.getFirst());
+        // A rollback would not shorten a queue of timers: they have a bound, or one record has set them.
+        int recordCount = queue.getLength() - queue.getTimerCount();
+        double drainNanos = recordCount / computeRecordsPerNano(queue, waits.getFirst());
 
         int minLength = waits.getLast().isCall() ? 0 : MIN_OVERLOAD_READ_COUNT;
         if (drainNanos < OVERLOAD_DRAIN_NANOS
-                || queue.getLength() <= minLength
-                || queue.getLength() < OVERLOAD_FACTOR * computeMaxLength(queue, waits)) {
+                || recordCount <= minLength
+                || recordCount < OVERLOAD_FACTOR * computeMaxLength(queue, waits)) {
             return null;
         }
         Overload previous = waits.getLast().overload();
@@ -162,7 +156,7 @@ final class SlowKeys {
         if (previous.waitCount() + 1 >= MIN_WAIT_COUNT
                 && clock.getAsLong() - previous.startNanos() >= MIN_OVERLOAD_NANOS) {
             listener.handleOverloadedKey(
-                    queue.listBlockedRecords(MAX_REPORTED_RECORDS_PER_PARTITION), queue.getLength(), (long) drainNanos);
+                    queue.listBlockedRecords(MAX_REPORTED_RECORDS_PER_PARTITION), recordCount, (long) drainNanos);
         }
         return new Overload(previous.startNanos(), previous.waitCount() + 1);
     }

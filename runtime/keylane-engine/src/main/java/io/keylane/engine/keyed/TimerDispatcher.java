@@ -1,6 +1,5 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.HashMap;
@@ -13,13 +12,13 @@ import java.util.Map;
  */
 public final class TimerDispatcher {
     private final KeyedExecutor executor;
-    private final EpochQueue epochs;
+
     private final int keyGroupCount;
     private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
 
-    public TimerDispatcher(KeyedExecutor executor, EpochQueue epochs, int keyGroupCount) {
+    public TimerDispatcher(KeyedExecutor executor, int keyGroupCount) {
         this.executor = executor;
-        this.epochs = epochs;
+
         this.keyGroupCount = keyGroupCount;
     }
 
@@ -28,7 +27,7 @@ public final class TimerDispatcher {
     }
 
     /**
-     * Returns false if the timer is ignored. That of another fragment's operator stays stored, and so does that of a removed
+     * Returns false if the timer is deferred or ignored. That of another fragment's operator stays stored, and so does that of a removed
      * operator, which may be declared again.
      */
     public boolean dispatchTimer(int shard, byte[] timerKey) {
@@ -39,6 +38,6 @@ public final class TimerDispatcher {
         }
         int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
         OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupCount);
-        return executor.submitTimer(Invocation.createTimer(key, epochs.getOpenEpoch(), timerKey, decoded));
+        return executor.submitTimer(key, timerKey, decoded);
     }
 }

@@ -1,12 +1,17 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.TimeDomain;
+import io.keylane.protocol.format.StorageKeys;
+import java.util.SortedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the due timers of one time domain that wait for one key. They run one after another, and a checkpoint waits for all
- * of them. Timers become due in order, so a key at the bound stops those of all keys. The bound therefore doubles when a key
- * proves fast, and when one slow key follows another, so that such keys run side by side.
+ * Bounds the due timers of one time domain that wait in the queue of one key. They run one after another, and a checkpoint
+ * waits for all of them. Further ones are {@link DeferredTimers deferred}. The bound doubles when a key proves fast.
+ *
+ * <p>A deferred event-time timer stops the watermark, and so the timers of all later times. The bound therefore also doubles
+ * when a slow key has waited for another one in this way, so that such keys run concurrently.
  *
  * <p>Thread ownership: the task's loop.
  */
@@ -14,7 +19,7 @@ final class TimerQueueLimit {
     /** The timers that a key may get before any of them has run. */
     private static final int INITIAL_TIMER_COUNT = 16;
 
-    /** A slow key gets the timers that it finishes in this time, or up to twice as many before its rate is measured. */
+    /** A slow key gets the timers that it finishes in this time, unless {@code slowKeyTimerCount} is higher. */
     private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A key that drains the bound in this fraction of that time is fast, despite its waits. */
@@ -23,66 +28,72 @@ final class TimerQueueLimit {
     private static final int DECAY_DIVISOR = 8;
 
     private final KeyMonitor monitor;
+    private final TimeDomain domain;
     private double maxTimerCount = INITIAL_TIMER_COUNT;
-    private @Nullable KeyQueue fullQueue;
+
+    /** The timers that any key may get, however slow it is. */
+    private double slowKeyTimerCount;
+
     private @Nullable OperatorKey lastSlowKey;
+
+    /** The time at which {@code lastSlowKey} first stopped the watermark. */
+    private long lastSlowKeyMillis;
+
     private boolean wasFullInEpoch;
 
-    /** The timers that fast keys have started while they were at the bound, since that last doubled. */
+    /** The callbacks that fast keys have run while they had deferred timers, since the bound last doubled. */
     private double fastTimerCount;
 
-    TimerQueueLimit(KeyMonitor monitor) {
+    TimerQueueLimit(KeyMonitor monitor, TimeDomain domain) {
         this.monitor = monitor;
+        this.domain = domain;
     }
 
-    /** Follows the addition of a due timer to {@code queue}. */
-    void checkQueue(KeyQueue queue) {
-        if (isAtBound(queue)) {
-            fullQueue = queue;
-            wasFullInEpoch = true;
-        }
+    boolean isAtBound(KeyQueue queue) {
+        int timerCount = queue.getTimerCount();
+        return timerCount > Math.max(SlowKeys.MIN_QUEUE_LENGTH, slowKeyTimerCount)
+                && (timerCount >= maxTimerCount || timerCount >= monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS));
     }
 
-    boolean canAcceptTimer() {
-        if (fullQueue != null && !isAtBound(fullQueue)) {
-            raiseBound(fullQueue);
-            fullQueue = null;
-        }
-        return fullQueue == null;
+    void recordDeferral() {
+        wasFullInEpoch = true;
     }
 
     /** The bound that one burst has earned must not admit a much later one. */
     void finishEpoch() {
         if (!wasFullInEpoch) {
             maxTimerCount = Math.max(INITIAL_TIMER_COUNT, maxTimerCount - maxTimerCount / DECAY_DIVISOR);
+            slowKeyTimerCount -= slowKeyTimerCount / DECAY_DIVISOR;
+            lastSlowKey = null;
         }
-        wasFullInEpoch = fullQueue != null && isAtBound(fullQueue);
+        wasFullInEpoch = false;
     }
 
-    private void raiseBound(KeyQueue queue) {
+    /** Follows a callback of {@code queue}, which has {@code deferredTimers}. */
+    void raiseBound(KeyQueue queue, SortedSet<byte[]> deferredTimers) {
         if (!queue.hasDependentWait) {
-            fastTimerCount += maxTimerCount - queue.getTimerCount();
-            if (fastTimerCount >= maxTimerCount / 2) {
+            if (queue.getTimerCount() + deferredTimers.size() >= maxTimerCount
+                    && ++fastTimerCount >= maxTimerCount / 2) {
                 fastTimerCount = 0;
                 maxTimerCount *= 2;
             }
             return;
         }
-        // A key with few timers above the bound leaves it for the last time before its rate is measured.
-        double drainableCount = monitor.estimateDrainableCount(queue, MAX_DRAIN_NANOS);
-        if (Double.isFinite(drainableCount)) {
-            boolean followsOtherKey = lastSlowKey != null && !queue.key.equals(lastSlowKey);
-            if (followsOtherKey || drainableCount > FAST_DRAIN_DIVISOR * maxTimerCount) {
-                maxTimerCount = Math.max(INITIAL_TIMER_COUNT, Math.min(2 * maxTimerCount, drainableCount));
+        double drainableCount = monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS);
+        if (Double.isFinite(drainableCount) && drainableCount > FAST_DRAIN_DIVISOR * maxTimerCount) {
+            maxTimerCount *= 2;
+        }
+        if (domain == TimeDomain.EVENT_TIME && (lastSlowKey == null || followsLastSlowKey(queue))) {
+            if (lastSlowKey != null) {
+                slowKeyTimerCount = 2 * Math.max(INITIAL_TIMER_COUNT, slowKeyTimerCount);
             }
             lastSlowKey = queue.key;
+            lastSlowKeyMillis = StorageKeys.getTimerTime(deferredTimers.first());
         }
     }
 
-    private boolean isAtBound(KeyQueue queue) {
-        int timerCount = queue.getTimerCount();
-        return timerCount >= maxTimerCount
-                || (timerCount > SlowKeys.MIN_QUEUE_LENGTH
-                        && timerCount >= monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS));
+    /** Keys whose timers have equal or interleaved times run concurrently at any bound. */
+    private boolean followsLastSlowKey(KeyQueue queue) {
+        return queue.firstTimerMillis > lastSlowKeyMillis && !queue.key.equals(lastSlowKey);
     }
 }

@@ -44,7 +44,8 @@ final class InputLimits {
             FlowController controller = flow.getController();
             long oldLimitBytes = controller.getLimitBytes();
             flow.getLargeWrites().finishRound(parts.epochs.getOpenEpoch().getNumber(), addedEpochBytes);
-            controller.setMayHaveSlowKey(flow.hasMadeCalls() && parts.executor.getBlockedCount() > 0);
+            controller.setMayHaveSlowKey(
+                    flow != parts.flows.getTimerFlow() && flow.hasMadeCalls() && parts.executor.getBlockedCount() > 0);
             // Timers precede the sources, and so may claim the whole thread.
             flow.finishRound(
                     durationNanos,

@@ -99,9 +99,10 @@ final class TaskBudgets {
         return (int) Math.max(1, freeBytes / PendingBytes.TYPICAL_RECORD_BYTES);
     }
 
-    /** Returns true once for each {@code sourceEpoch} in which only a checkpoint can free memory. */
-    boolean shouldRequestCheckpoint(long sourceEpoch) {
-        if (checkpointRequestEpoch >= sourceEpoch || !(needsCheckpoint() || flows.needsCheckpoint())) {
+    /** Returns true once for each {@code sourceEpoch} in which only a checkpoint can free memory, or timers wait for one. */
+    boolean shouldRequestCheckpoint(long sourceEpoch, boolean areTimersWaiting) {
+        if (checkpointRequestEpoch >= sourceEpoch
+                || !(areTimersWaiting || needsCheckpoint() || flows.needsCheckpoint())) {
             return false;
         }
         checkpointRequestEpoch = sourceEpoch;

@@ -1,6 +1,7 @@
 package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.cache.StateCache;
@@ -184,6 +185,7 @@ final class TaskComponents {
                 outboxTarget,
                 keyMonitor,
                 flows,
+                limits.pendingRecordBytes() / 2,
                 new ExecutorListener(fragment, onProgress));
         if (!limits.isPrefetchEnabled()) {
             executor.disablePrefetch();
@@ -201,14 +203,16 @@ final class TaskComponents {
                 epochs,
                 executor,
                 client);
-        TimerDispatcher timerDispatcher = new TimerDispatcher(executor, epochs, owners.length);
+        TimerDispatcher timerDispatcher = new TimerDispatcher(executor, owners.length);
         router = new RecordRouter(taskIndex, owners, timerDispatcher, window, fragment != null);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
         idlePartitions = new IdlePartitions(loop);
         sources = new SourceDriver(
                 taskIndex, assignment, idlePartitions, epochs.getOpenEpoch(), outboxTarget, clock, counter);
         var timerLoad = new TimerQuota.Load(
-                timers::countDueTimers,
+                () -> timers.countDueTimers()
+                        + executor.getDeferredTimerCount(TimeDomain.EVENT_TIME)
+                        + executor.getDeferredTimerCount(TimeDomain.PROCESSING_TIME),
                 () -> executor.getTimersSetByRecords() + services.getOtherTimerCount(),
                 sources::getRecordCount,
                 sources::computeLag,
@@ -227,6 +231,14 @@ final class TaskComponents {
                 loop, limits, sources, router, flows, budgets, listener, isSourceFragment ? fragment : null);
         pipeline =
                 new Pipeline(graph, assignment.catalog(), fragment, sources, router, outboxTarget, watermarks, counter);
+    }
+
+    /** The next fragment gets the output of timers, and returns their credit, only after a barrier. */
+    boolean areTimersWaitingForBarrier() {
+        return chainedOutput != null
+                && timerAdmission.hasRefusedTimer()
+                && chainedOutput.hasTimerOutput(sources.getEpoch().getNumber())
+                && !chainedOutput.hasCreditForTimer(flows.getTimerFlow().getUnfinishedCount());
     }
 
     private boolean hasBudgetForTimer() {

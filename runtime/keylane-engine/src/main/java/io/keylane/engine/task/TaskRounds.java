@@ -1,5 +1,7 @@
 package io.keylane.engine.task;
 
+import io.keylane.api.function.TimeDomain;
+
 /**
  * The rounds of one task. A round admits timers and input as far as the budgets allow, runs the keys that are ready,
  * and stages the epochs that have drained. Each part is bounded, so that the thread's other work gets its turn.
@@ -64,7 +66,8 @@ final class TaskRounds {
                 nowNanos - requestNanos - pollNanos, parts.epochs.getIncompleteBytes() - oldEffectBytes, nowNanos);
         parts.keyMonitor.updateReports(parts.executor);
         parts.watermarkLatency.recordProgress(parts.timers.getCursor().watermark(), nowNanos);
-        if (parts.budgets.shouldRequestCheckpoint(parts.sources.getEpoch().getNumber())) {
+        if (parts.budgets.shouldRequestCheckpoint(
+                parts.sources.getEpoch().getNumber(), parts.areTimersWaitingForBarrier())) {
             parts.listener.requestCheckpoint();
         }
 
@@ -98,6 +101,7 @@ final class TaskRounds {
     }
 
     private void admitTimers(boolean isProcessingTime) {
+        parts.timerAdmission.admitDeferredTimers(isProcessingTime ? TimeDomain.PROCESSING_TIME : TimeDomain.EVENT_TIME);
         if (isProcessingTime) {
             parts.processingTimers.admitDueTimers();
         } else {

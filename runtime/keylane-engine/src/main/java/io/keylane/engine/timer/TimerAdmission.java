@@ -15,7 +15,7 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
 
     /** Passes a due timer to the executor. */
     public interface Dispatcher {
-        /** Returns false if the timer belongs to another fragment. */
+        /** Returns false if the timer is deferred, or belongs to another fragment. */
         boolean dispatchTimer(int shard, byte[] timerKey);
     }
 
@@ -75,16 +75,31 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
      * Processing-time timers never pause the sources: they keep becoming due without input.
      */
     public boolean shouldPauseSources() {
-        return sourcePause.updatePause(isWaitingForCapacity && quota.hasBacklog());
+        return sourcePause.updatePause((isWaitingForCapacity || hasDeferredTimers()) && quota.hasBacklog());
     }
 
     public boolean hasRefusedTimer() {
-        return hasRefusedTimer;
+        return hasRefusedTimer || hasDeferredTimers() || executor.getDeferredTimerCount(TimeDomain.PROCESSING_TIME) > 0;
     }
 
     @Override
     public long getHorizonMillis() {
-        return lookahead.getHorizonMillis();
+        long horizonMillis = lookahead.getHorizonMillis();
+        return hasDeferredTimers() ? Math.min(horizonMillis, executor.getDeferredTimerMillis()) : horizonMillis;
+    }
+
+    @Override
+    public boolean hasDeferredTimers() {
+        return executor.getDeferredTimerCount(TimeDomain.EVENT_TIME) > 0;
+    }
+
+    /** Starts the deferred timers that their keys can take. They precede the timers that become due in this round. */
+    public void admitDeferredTimers(TimeDomain domain) {
+        while (executor.hasReadyDeferredTimer(domain) && canStartTimer(domain)) {
+            executor.startDeferredTimer(domain);
+            roundCount++;
+            quota.consumeTokens(1);
+        }
     }
 
     @Override
@@ -100,11 +115,14 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
     }
 
     boolean canAcceptTimer(TimeDomain domain) {
+        return executor.canQueueTimer(domain) && canStartTimer(domain);
+    }
+
+    private boolean canStartTimer(TimeDomain domain) {
         quota.consumeTokens(executor.getDueTimersSet() - chargedDueTimerCount);
         chargedDueTimerCount = executor.getDueTimersSet();
         boolean hasToken = quota.requestToken();
-        boolean hasCapacity =
-                roundCount < MAX_TIMERS_PER_ROUND && hasBudget.getAsBoolean() && executor.canQueueTimer(domain);
+        boolean hasCapacity = roundCount < MAX_TIMERS_PER_ROUND && hasBudget.getAsBoolean();
         isWaitingForCapacity |= domain == TimeDomain.EVENT_TIME && hasToken && !hasCapacity;
         hasRefusedTimer |= !hasToken || !hasCapacity;
         return hasToken && hasCapacity;

@@ -39,6 +39,9 @@ public final class TimerService {
         /** Is told that the cursor has stopped at the horizon. */
         void handleHorizon();
 
+        /** Returns whether accepted timers belong to no epoch yet. The horizon is then at most their time. */
+        boolean hasDeferredTimers();
+
         boolean canAcceptTimer();
 
         void acceptTimer(int shard, byte[] timerKey);
@@ -151,6 +154,7 @@ public final class TimerService {
             return;
         }
         byte[] bound = findBound(handler);
+        byte[] lastTimerKey = null;
         while (Arrays.compareUnsigned(shardsByHead.first().head, bound) < 0) {
             ShardTimers timers = shardsByHead.first();
             byte[] head = timers.head;
@@ -161,11 +165,19 @@ public final class TimerService {
                 timers.removeFirstTimer();
                 updateShard(timers, oldByteCount);
                 handler.acceptTimer(timers.shard, head);
+                lastTimerKey = head;
                 bound = findBound(handler);
             } else {
                 raiseCursor(head);
                 return;
             }
+        }
+        if (handler.hasDeferredTimers()) {
+            // The watermark stays below their time. Appending a zero byte gives the next possible key.
+            if (lastTimerKey != null) {
+                raiseCursor(Arrays.copyOf(lastTimerKey, lastTimerKey.length + 1));
+            }
+            return;
         }
         raiseCursor(bound);
         if (cursor.watermark() < inputWatermark) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param collectionProbability that an operation uses a page, a list, an aggregate or clearing
  * @param hasChainedOperator whether the operator {@link Program#CHAINED_OPERATOR} consumes the first one's output
  * @param idleTimeoutMillis 0 if partitions never become idle
+ * @param timerBatchSize the timers of one time that some records set at once
  */
 public record Features(
         double collectionProbability,
@@ -19,8 +20,9 @@ public record Features(
         boolean hasTwoInputs,
         boolean hasChainedOperator,
         int idleTimeoutMillis,
-        @Nullable WindowProgram window) {
-    public static final Features NONE = new Features(0, 0, 0, false, false, 0, null);
+        @Nullable WindowProgram window,
+        int timerBatchSize) {
+    public static final Features NONE = new Features(0, 0, 0, false, false, 0, null, 1);
 
     static Features createRandom(RandomGenerator random, boolean allowsChain) {
         return new Features(
@@ -30,6 +32,19 @@ public record Features(
                 random.nextBoolean(),
                 random.nextInt(3) == 0 && allowsChain,
                 chooseOne(random, 0, 0, 0, 20, 200),
-                random.nextInt(3) == 0 ? WindowProgram.createRandom(random) : null);
+                random.nextInt(3) == 0 ? WindowProgram.createRandom(random) : null,
+                1);
+    }
+
+    Features withTimerBatchSize(int batchSize) {
+        return new Features(
+                collectionProbability,
+                processingTimerProbability,
+                callProbability,
+                hasTwoInputs,
+                hasChainedOperator,
+                idleTimeoutMillis,
+                window,
+                batchSize);
     }
 }

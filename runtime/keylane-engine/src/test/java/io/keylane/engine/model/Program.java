@@ -61,6 +61,24 @@ public record Program(
                 Features.createRandom(new SplittableRandom(seed), allowsChain));
     }
 
+    /** Returns a program whose keys have more timers of one time than their queues accept. */
+    public Program withTimerBatches(int batchSize) {
+        return new Program(
+                seed,
+                List.of(FIRST_OPERATOR),
+                maxOutOfOrdernessMillis,
+                3,
+                mapKeyCount,
+                maxPaddingLength,
+                ttlMillis,
+                0.5,
+                timerStepMillis,
+                20,
+                continueProbability,
+                throwProbability,
+                features.withTimerBatchSize(batchSize));
+    }
+
     /** Returns the key of {@code record} in {@code operator}, or nothing if the operator's filter drops it. */
     Optional<String> selectKey(String operator, InputRecord record) {
         if (operator.equals(FIRST_OPERATOR) || operator.equals(CHAINED_OPERATOR)) {

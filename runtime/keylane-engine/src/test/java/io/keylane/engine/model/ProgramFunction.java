@@ -101,7 +101,7 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
     @Override
     public Callback<Observation> processTimer(String key, Timer timer, StateReader reader) {
         int generation = 0;
-        while (!TAG_GENERATIONS.get(generation).contains(timer.tag())) {
+        while (!TAG_GENERATIONS.get(generation).contains(timer.tag().split(":", -1)[0])) {
             generation++;
         }
         long seed = Objects.hash(key, timer.timeMillis(), timer.tag());
@@ -242,7 +242,15 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
             int horizonMillis = program.timerHorizonMillis();
             long time = timeMillis + chooseOne(random, 0, random.nextInt(-horizonMillis / 4, horizonMillis));
             time -= Math.floorMod(time, program.timerStepMillis());
-            if (tagGeneration < TAG_GENERATIONS.size() && random.nextInt(3) != 0) {
+            int batchSize = program.features().timerBatchSize();
+            if (batchSize > 1 && tagGeneration > 0 && random.nextBoolean()) {
+                time = timeMillis;
+            }
+            if (batchSize > 1 && tagGeneration == 0 && random.nextInt(4) == 0) {
+                for (int index = 0; index < batchSize; index++) {
+                    context.setTimer(time, chooseTag(0));
+                }
+            } else if (tagGeneration < TAG_GENERATIONS.size() && random.nextInt(3) != 0) {
                 context.setTimer(time, chooseTag(tagGeneration));
             } else {
                 context.deleteTimer(time, chooseTag(chooseOne(random, 0, 0, 1, 2)));
@@ -272,7 +280,9 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
 
         private String chooseTag(int generation) {
             List<String> tags = TAG_GENERATIONS.get(generation);
-            return tags.get(random.nextInt(tags.size()));
+            String tag = tags.get(random.nextInt(tags.size()));
+            int batchSize = program.features().timerBatchSize();
+            return batchSize == 1 ? tag : tag + ":" + random.nextInt(batchSize / 2);
         }
     }
 

@@ -1,8 +1,11 @@
 package io.keylane.engine.task;
 
 import static io.keylane.engine.model.Choices.chooseOne;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.JobGraph;
+import io.keylane.engine.flow.OverloadException;
+import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.model.EncodingSink;
 import io.keylane.engine.model.InputGenerator;
 import io.keylane.engine.model.InputLog;
@@ -19,25 +22,46 @@ import io.keylane.protocol.testing.SimulatedCluster;
 import java.nio.LongBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskPropertyTest {
     private static final int SEED_COUNT = 300;
+    private static final int TIMER_BATCH_SEED_COUNT = 100;
+    private static final int TIMER_BATCH_SIZE = 60;
     private static final int STEP_COUNT = 40;
     private static final int MAX_TASK_COUNT = 4;
-    private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(30);
+    /** The work of a seed is finite, but one scan per element of a list can make it take over 30 minutes in all. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(5);
 
     @Test
     void matchesSynchronousInterpreterOnRandomPrograms() {
-        Seeds.runSeeds(SEED_COUNT, TaskPropertyTest::runRandomProgram);
+        Seeds.runSeeds(SEED_COUNT, seed -> runRandomProgram(seed, false));
     }
 
-    private static void runRandomProgram(long seed) {
+    @Test
+    void matchesSynchronousInterpreterWithDeferredTimers() {
+        Seeds.runSeeds(TIMER_BATCH_SEED_COUNT, seed -> runRandomProgram(seed, true));
+    }
+
+    /** These seeds have overloaded a slow key, or taken over 30 simulated minutes. */
+    @ParameterizedTest
+    @ValueSource(longs = {773188, 991001, 991093, 991228})
+    void matchesSynchronousInterpreterWithSlowKey(long seed) {
+        runRandomProgram(seed, false);
+    }
+
+    private static void runRandomProgram(long seed, boolean hasTimerBatches) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
-        Program program = Program.createRandom(random);
+        Program program = hasTimerBatches
+                ? Program.createRandom(random).withTimerBatches(TIMER_BATCH_SIZE)
+                : Program.createRandom(random);
         InputLog<InputRecord> input = new InputLog<>(chooseOne(random, 1, 2, 4));
         InputGenerator generator = new InputGenerator(input, random);
         ProgramJob job =
@@ -52,11 +76,17 @@ class TaskPropertyTest {
                 TaskTiming.createRandom(random));
         JobModel model = new JobModel(program, input, cluster.getPositions(), keyGroupCount);
         AtomicReference<List<Object>> lastContents = new AtomicReference<>();
+        AtomicLong progressNanos = new AtomicLong();
+        restartAfterOverload(cluster, program.features().hasChainedOperator());
         cluster.setCheckpointListener(checkpoint -> {
+            boolean hasOutput = checkpoint.outboxes().stream().anyMatch(outbox -> outbox.length > 0);
+            if (hasOutput) {
+                progressNanos.set(simulation.getNanos());
+            }
+
             // Most checkpoints of a slow run have no output and equal the previous one, which has passed.
             List<Object> contents = describeContents(cluster, checkpoint);
-            if (!contents.equals(lastContents.getAndSet(contents))
-                    || checkpoint.outboxes().stream().anyMatch(outbox -> outbox.length > 0)) {
+            if (!contents.equals(lastContents.getAndSet(contents)) || hasOutput) {
                 checkCheckpoint(cluster, model, checkpoint);
             }
         });
@@ -66,7 +96,7 @@ class TaskPropertyTest {
         int maxStepMillis = chooseOne(random, 5, 30, 150);
         cluster.startAttempt(1 + random.nextInt(maxTaskCount));
         for (int step = 0; step < STEP_COUNT; step++) {
-            generator.appendRecords(random.nextInt(chooseOne(random, 2, 10, 40)));
+            generator.appendRecords(random.nextInt(hasTimerBatches ? 2 : chooseOne(random, 2, 10, 40)));
             for (TaskHost host : cluster.getHosts()) {
                 boolean isPaused = random.nextDouble() < pauseProbability;
                 host.callTask(task -> task.setPaused(isPaused));
@@ -77,14 +107,33 @@ class TaskPropertyTest {
             }
         }
         cluster.getHosts().forEach(host -> host.callTask(task -> task.setPaused(false)));
-        long deadlineNanos = simulation.getNanos() + CATCH_UP_TIMEOUT.toNanos();
+
         while (!model.isCaughtUp()) {
-            if (simulation.getNanos() > deadlineNanos) {
+            if (simulation.getNanos() - progressNanos.get() > PROGRESS_TIMEOUT.toNanos()) {
                 throw new PromiseViolation(
                         PromiseViolation.Promise.P5, "No progress: %s %s", model.describeProgress(), cluster.limits);
             }
             simulation.runFor(Duration.ofMillis(50));
         }
+    }
+
+    /**
+     * A {@link TaskHost} has no input windows, so an exchange can deliver all input to one slow key. That may cause one rollback
+     * per keyed fragment. Any other failure fails the test.
+     */
+    private static void restartAfterOverload(TaskCluster cluster, boolean isChained) {
+        ReplayMarks marks = new ReplayMarks();
+        cluster.replayMarks = () -> marks;
+        AtomicInteger rollbackCount = new AtomicInteger();
+        cluster.setFailureListener(failure -> {
+            int taskCount = cluster.getHosts().size();
+            assertThat(failure.message()).contains(OverloadException.class.getName());
+            assertThat(isChained || taskCount > 1)
+                    .as("an exchange precedes %s", failure)
+                    .isTrue();
+            assertThat(rollbackCount.incrementAndGet()).as("rollbackCount").isLessThanOrEqualTo(isChained ? 2 : 1);
+            cluster.simulation.schedule(0, () -> cluster.startAttempt(taskCount));
+        });
     }
 
     private static List<Object> describeContents(TaskCluster cluster, TaskCluster.Checkpoint checkpoint) {
