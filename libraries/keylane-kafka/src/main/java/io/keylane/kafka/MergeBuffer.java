@@ -58,13 +58,29 @@ final class MergeBuffer implements AutoCloseable {
         }
     }
 
-    /** Returns the next record, or null if all records below {@link #getDecodedOffset} were removed and no other was fetched. */
+    /**
+     * Returns the next record, or null if all records below {@link #getDecodedOffset} were removed and no other is available. A response
+     * that ends after {@code maxOffset} is not decoded, because a record that the window cannot take would stay outside all bounds.
+     */
     @Nullable
-    ConsumerRecord<byte[], byte[]> peekRecord() {
-        if (decodedRecords.isEmpty() && !decodeRecord(Long.MAX_VALUE)) {
+    ConsumerRecord<byte[], byte[]> peekRecord(long maxOffset) {
+        if (decodedRecords.isEmpty() && !decodeRecord(Long.MAX_VALUE, maxOffset)) {
             isFetchPaused = false;
         }
         return decodedRecords.peekFirst();
+    }
+
+    /** Drops all records. Fetches must resume at {@code offset}; {@code leaderEpoch} is that of the batch before it. */
+    void rewindOffset(long offset, int leaderEpoch) {
+        close();
+        responses.clear();
+        responseBytes = 0;
+        decodedRecords.clear();
+        decodedBytes = 0;
+        decodedOffset = offset;
+        decodedLeaderEpoch = leaderEpoch;
+        fetchedOffset = offset;
+        isFetchPaused = false;
     }
 
     void removeRecord() {
@@ -76,7 +92,7 @@ final class MergeBuffer implements AutoCloseable {
     boolean evictResponses() {
         boolean hasCapacity = true;
         while (hasCapacity) {
-            hasCapacity = decodeRecord(decodedCapacityBytes - decodedBytes);
+            hasCapacity = decodeRecord(decodedCapacityBytes - decodedBytes, Long.MAX_VALUE);
         }
         close();
         responses.clear();
@@ -113,8 +129,8 @@ final class MergeBuffer implements AutoCloseable {
     }
 
     /** Returns false if there is no record, or if it exceeds {@code maxBytes}. The cursor has then passed it, so an eviction must follow. */
-    private boolean decodeRecord(long maxBytes) {
-        while (!responses.isEmpty()) {
+    private boolean decodeRecord(long maxBytes, long maxOffset) {
+        while (!responses.isEmpty() && responses.getFirst().getNextOffset() <= maxOffset) {
             if (cursor == null) {
                 cursor = new RecordCursor();
                 cursor.openRecords(responses.getFirst());

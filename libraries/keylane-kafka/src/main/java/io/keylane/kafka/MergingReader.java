@@ -16,13 +16,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all partitions of a topic through a {@link RecordMerger}, after an addition. The alignment ends at the end offsets that the topic
  * has once all producers have had time to learn the partition count.
  *
  * <p>The partitions that lag share {@code bufferBytes} for their responses. Beyond that size, the least recently used ones are evicted,
- * and the same size again holds the first records of those.
+ * and the same size again holds the first records of those. Twice that size holds records that exceed their window.
  *
  * <p>Thread ownership: the task's thread, except for the methods of the listener.
  */
@@ -37,6 +38,9 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     /** The interval grows by 1 ms for this many samples that the reader lags, so that an hour needs about 5,000. */
     private static final int SAMPLES_PER_INTERVAL_MILLI = 4;
 
+    /** Samples after the final one and its two successors order no moved key, so a lagging reader keeps only this many. */
+    private static final int MAX_LATE_SAMPLE_COUNT = 64;
+
     private record Sample(long startMillis, long[] endOffsets) {}
 
     private final FetchQueue queue;
@@ -50,7 +54,11 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     private final AtomicInteger sampleCount = new AtomicInteger();
     private final long bufferBytes;
     private long finalSampleIndex = Long.MAX_VALUE;
+    private long lastSampleIndex;
     private long useCount;
+
+    /** The next record of the merge, while it is fetched again. */
+    private @Nullable RecordStub pendingStub;
 
     /** Each producer uses the present partition count within {@code switchTimeoutMillis}. */
     MergingReader(
@@ -73,7 +81,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 .map(start -> new PartitionInput(start, bufferBytes / partitions.size()))
                 .toList();
         merger = new RecordMerger(
-                inputs.stream().mapToLong(input -> input.closedOffset).toArray(), WINDOW_BYTES);
+                inputs.stream().mapToLong(input -> input.closedOffset).toArray(), WINDOW_BYTES, 2 * bufferBytes);
         switchEndMillis = BrokerClient.getMonotonicMillis() + switchTimeoutMillis;
         updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
@@ -105,7 +113,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         for (long byteCount = 0;
                 recordCount < maxRecordCount && byteCount < KafkaReader.MAX_POLL_BYTES;
                 recordCount++) {
-            ConsumerRecord<byte[], byte[]> record = merger.pollRecord(fillWindow);
+            ConsumerRecord<byte[], byte[]> record = pollNextRecord(fillWindow);
             if (record == null) {
                 break;
             }
@@ -119,7 +127,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         if (recordCount == 0 && failure != null) {
             throw failure;
         }
-        if (finalSampleIndex < Long.MAX_VALUE && merger.hasPassedSample(finalSampleIndex)) {
+        if (finalSampleIndex < Long.MAX_VALUE && pendingStub == null && merger.hasPassedSample(finalSampleIndex)) {
             alignment.finishAlignment();
         }
         return recordCount;
@@ -166,6 +174,38 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         return byteCount;
     }
 
+    /** Returns the next whole record, or null if that needs a response or a sample. */
+    private @Nullable ConsumerRecord<byte[], byte[]> pollNextRecord(IntConsumer fillWindow) {
+        while (true) {
+            if (pendingStub == null) {
+                ConsumerRecord<byte[], byte[]> next = merger.pollRecord(fillWindow);
+                if (!(next instanceof RecordStub stub)) {
+                    return next;
+                }
+                pendingStub = stub;
+                inputs.get(stub.partition()).rewindToOutput();
+            }
+            RecordStub stub = pendingStub;
+            MergeBuffer buffer = inputs.get(stub.partition()).buffer;
+            ConsumerRecord<byte[], byte[]> record = buffer.peekRecord(Long.MAX_VALUE);
+            while (record != null && record.offset() < stub.offset()) {
+                // Another replica may still have a record that compaction had removed from the former one.
+                buffer.removeRecord();
+                record = buffer.peekRecord(Long.MAX_VALUE);
+            }
+            if (record == null && buffer.getDecodedOffset() <= stub.offset()) {
+                return null;
+            }
+            pendingStub = null;
+            if (record != null && record.offset() == stub.offset()) {
+                buffer.removeRecord();
+                return record;
+            }
+            // Compaction has removed the record meanwhile.
+            fillWindow.accept(stub.partition());
+        }
+    }
+
     private void evictResponses() {
         while (getRetainedBytes() > bufferBytes) {
             PartitionInput evicted = inputs.stream()
@@ -201,11 +241,15 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
 
     private void takeSamples() {
         for (Sample sample = newSamples.poll(); sample != null; sample = newSamples.poll()) {
+            if (lastSampleIndex - 2 >= finalSampleIndex && merger.countPendingSamples() >= MAX_LATE_SAMPLE_COUNT) {
+                sampleCount.decrementAndGet();
+                continue;
+            }
             int formerCount = merger.getRetainedSampleCount() + 1;
-            long sampleIndex = merger.addSample(sample.endOffsets);
+            lastSampleIndex = merger.addSample(sample.endOffsets);
             sampleCount.addAndGet(merger.getRetainedSampleCount() - formerCount);
             if (sample.startMillis >= switchEndMillis) {
-                finalSampleIndex = Math.min(finalSampleIndex, sampleIndex);
+                finalSampleIndex = Math.min(finalSampleIndex, lastSampleIndex);
             }
         }
     }
@@ -246,6 +290,12 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             fillWindow(output);
         }
 
+        void rewindToOutput() {
+            buffer.rewindOffset(outputOffset, generation - 1);
+            partitionQueue.setFetchLimitBytes(0);
+            fetcher.rewindPartition(queue, partition, outputOffset, generation - 1);
+        }
+
         /** Empties the queue, whose capacity another partition may need. */
         void takeResponses() {
             while (!partitionQueue.entries.isEmpty()) {
@@ -259,14 +309,21 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         }
 
         void fillWindow(SourceOutput<?> output) {
+            if (pendingStub != null && pendingStub.partition() == partition) {
+                return;
+            }
             while (!merger.isFull(partition)) {
-                ConsumerRecord<byte[], byte[]> record = buffer.peekRecord();
+                long maxOffset =
+                        merger.isNextOffsetSampled(partition) ? Long.MAX_VALUE : merger.getNextOffset(partition);
+                ConsumerRecord<byte[], byte[]> record = buffer.peekRecord(maxOffset);
                 if (record == null) {
                     closedOffset = buffer.getDecodedOffset();
                     closedGeneration = buffer.getDecodedLeaderEpoch() + 1;
                     merger.advanceOffset(partition, closedOffset);
                 }
-                if (record == null || !merger.tryAddRecord(record)) {
+                // After a rewind, the buffer repeats the records of the window.
+                if (record == null
+                        || (record.offset() >= merger.getNextOffset(partition) && !merger.tryAddRecord(record))) {
                     break;
                 }
                 buffer.removeRecord();

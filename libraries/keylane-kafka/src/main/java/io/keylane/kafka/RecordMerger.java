@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import io.keylane.kafka.MergeWindow.Entry;
+import io.keylane.kafka.client.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class RecordMerger {
 
     private final MergeWindow[] windows;
     private final long capacityBytes;
+    private final long maxLargeRecordBytes;
 
     /** The end offsets by partition, from {@code firstSampleIndex} on. They never decrease. */
     private final List<long[]> samples = new ArrayList<>();
@@ -44,8 +46,15 @@ final class RecordMerger {
 
     private long firstSampleIndex;
 
-    /** The windows share {@code capacityBytes}, which each may exceed by one record. Their extensions share the same size again. */
-    RecordMerger(long[] startOffsets, long capacityBytes) {
+    /** The size of the records in all windows that exceed a window's share and are not stubs. */
+    private long largeRecordBytes;
+
+    /**
+     * The windows share {@code capacityBytes}, which each may exceed by one record. Their extensions share the same size again. Records that
+     * exceed a window's share become a {@link RecordStub} beyond {@code maxLargeRecordBytes} in all.
+     */
+    RecordMerger(long[] startOffsets, long capacityBytes, long maxLargeRecordBytes) {
+        this.maxLargeRecordBytes = maxLargeRecordBytes;
         this.capacityBytes = capacityBytes;
         windows = Arrays.stream(startOffsets)
                 .mapToObj(offset -> new MergeWindow(offset, capacityBytes / startOffsets.length))
@@ -77,6 +86,25 @@ final class RecordMerger {
         return samples.size();
     }
 
+    /** Returns the number of samples whose records the slowest window has yet to add. */
+    long countPendingSamples() {
+        return getNextSampleIndex()
+                - Arrays.stream(windows)
+                        .mapToLong(window -> window.sampleIndex)
+                        .min()
+                        .orElseThrow();
+    }
+
+    /** Returns the offset below which all records of {@code partition} were added. */
+    long getNextOffset(int partition) {
+        return windows[partition].nextOffset;
+    }
+
+    /** Returns whether a sample covers the next offset of {@code partition}. */
+    boolean isNextOffsetSampled(int partition) {
+        return windows[partition].sampleIndex < getNextSampleIndex();
+    }
+
     boolean isFull(int partition) {
         return windows[partition].isFull();
     }
@@ -92,7 +120,11 @@ final class RecordMerger {
         if (window.sampleIndex == getNextSampleIndex()) {
             return false;
         }
-        var entry = new Entry(record, record.key() == null ? null : ByteBuffer.wrap(record.key()), window.sampleIndex);
+        boolean needsStub = largeRecordBytes + getLargeRecordBytes(record) > maxLargeRecordBytes;
+        ConsumerRecord<byte[], byte[]> retained = needsStub ? new RecordStub(record) : record;
+        largeRecordBytes += getLargeRecordBytes(retained);
+        var entry =
+                new Entry(retained, record.key() == null ? null : ByteBuffer.wrap(record.key()), window.sampleIndex);
         window.addEntry(entry);
         if (entry.key() != null) {
             getKeyQueue(entry.key(), record.partition()).addLast(entry);
@@ -104,7 +136,7 @@ final class RecordMerger {
     /** Declares that all records of {@code partition} below {@code nextOffset} were added. */
     void advanceOffset(int partition, long nextOffset) {
         MergeWindow window = windows[partition];
-        window.nextOffset = nextOffset;
+        window.nextOffset = Math.max(window.nextOffset, nextOffset);
         while (window.sampleIndex < getNextSampleIndex()
                 && samples.get((int) (window.sampleIndex - firstSampleIndex))[partition] <= nextOffset) {
             window.sampleIndex++;
@@ -123,7 +155,7 @@ final class RecordMerger {
     }
 
     /**
-     * Returns the next record, or null if that needs further records or samples.
+     * Returns the next record or its {@link RecordStub}, or null if that needs further records or samples.
      *
      * @param fillWindow adds the available records of a partition whose window was extended
      */
@@ -181,6 +213,11 @@ final class RecordMerger {
 
     private static boolean needsExtension(MergeWindow window, long horizonTimestamp) {
         return !window.isExtended() && window.isFull() && window.getOrderTimestamp() > horizonTimestamp;
+    }
+
+    private long getLargeRecordBytes(ConsumerRecord<byte[], byte[]> record) {
+        long byteCount = RecordCursor.estimateBytes(record);
+        return record instanceof RecordStub || byteCount <= capacityBytes / windows.length ? 0 : byteCount;
     }
 
     private long getNextSampleIndex() {
@@ -264,6 +301,7 @@ final class RecordMerger {
     private ConsumerRecord<byte[], byte[]> removeHead(Entry head) {
         int partition = head.record().partition();
         windows[partition].removeEntry();
+        largeRecordBytes -= getLargeRecordBytes(head.record());
         if (head.key() != null) {
             ArrayDeque<Entry> queue = getKeyQueue(head.key(), partition);
             queue.removeFirst();

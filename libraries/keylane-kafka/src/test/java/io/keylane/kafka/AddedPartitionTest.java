@@ -9,6 +9,7 @@ import io.keylane.api.connector.ReaderAlignment;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +21,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Readers of a topic that has grown from 2 to 3 partitions, which moves keys between all of them. */
 class AddedPartitionTest extends BrokerFixture {
@@ -166,18 +169,22 @@ class AddedPartitionTest extends BrokerFixture {
         assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
     }
 
-    /** The backlog is twice the size of the windows, and each batch exceeds its partition's share of {@code bufferBytes}. */
-    @Test
-    void evictsResponsesBeyondBufferSizeWithoutLosingOrRepeatingRecords() throws Exception {
-        int partitionCount = 8;
-        int recordCount = 3200;
+    /**
+     * The backlog is twice the size of the windows, and each batch exceeds its partition's share of {@code bufferBytes}. A value of 600,000
+     * bytes also exceeds its window, so most of those are fetched again.
+     */
+    @ParameterizedTest
+    @CsvSource({"8, 3200, 10000, 10000", "32, 64, 600000, 600000", "32, 198, 600000, 1000"})
+    void evictsResponsesBeyondBufferSizeWithoutLosingOrRepeatingRecords(
+            int partitionCount, int recordCount, int maxValueBytes, int minValueBytes) throws Exception {
+        IntUnaryOperator getValueBytes = index -> index % 3 == 0 ? maxValueBytes : minValueBytes;
         long bufferBytes = 2 << 20;
         createEmptyTopic(partitionCount);
         Map<String, Object> config =
                 Map.of("bootstrap.servers", broker.getAddress(), "batch.size", 1_000_000, "linger.ms", 10_000);
         try (var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
-            String value = "v".repeat(10_000);
             for (int index = 0; index < recordCount; index++) {
+                String value = "v".repeat(getValueBytes.applyAsInt(index));
                 var unused = producer.send(
                         new ProducerRecord<>(topic, index % partitionCount, START_MILLIS + index, "key", value));
             }
@@ -200,6 +207,11 @@ class AddedPartitionTest extends BrokerFixture {
                             .map(record -> (int) (record.timestamp() - START_MILLIS))
                             .toList())
                     .isEqualTo(IntStream.range(0, recordCount).boxed().toList());
+            assertThat(reader.records.stream()
+                            .mapToInt(record -> record.value().length)
+                            .toArray())
+                    .isEqualTo(
+                            IntStream.range(0, recordCount).map(getValueBytes).toArray());
         }
     }
 

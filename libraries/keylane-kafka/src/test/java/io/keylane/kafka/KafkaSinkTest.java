@@ -19,6 +19,7 @@ import io.keylane.kafka.client.ClusterAdmin;
 import java.io.DataOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RoundRobinPartitioner;
 import org.apache.kafka.common.Cluster;
@@ -42,6 +44,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -168,6 +171,33 @@ class KafkaSinkTest extends BrokerFixture {
             publication.get();
             assertVisibleOutput(writer, "a");
         }
+    }
+
+    /** Expected to fail: an aborted batch stays in the log, and committed readers need a second copy of it. */
+    @Test
+    void publishesOnceForUncommittedReadersAfterCrashBeforeCommit() throws Exception {
+        sink = openSink(createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
+        try (StreamWriter former = openStream(0)) {
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.END_TXN);
+            var unused = CompletableFuture.runAsync(() -> publishValues(former, 1, "a"));
+            interception.get();
+        }
+        try (StreamWriter current = openStream(0)) {
+            assertThat(current.readProgress()).isNull();
+            publishValues(current, 1, "a");
+            assertVisibleOutput(current, "a");
+        }
+        List<String> values = new ArrayList<>();
+        Map<String, Object> config = Map.of("bootstrap.servers", broker.getAddress(), "auto.offset.reset", "earliest");
+        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            while (!values.contains("last")) {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+            }
+        }
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(values).containsExactly("a", "last"));
     }
 
     @Test
@@ -365,7 +395,8 @@ class KafkaSinkTest extends BrokerFixture {
 
     @Test
     void knowsThatFormatVersion1WritesOtherTopicsOnlyIfNoRecordWasDeleted() throws Exception {
-        storeProgressOfFormatVersion1();
+        broker.createTopic(topic + "-production", Map.of());
+        storeProgressOfFormatVersion1(List.of(topic + "-production"));
         broker.produceRecords(List.of(new ProducerRecord<>(topic, "of another producer")));
         assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NONE);
 
@@ -373,21 +404,19 @@ class KafkaSinkTest extends BrokerFixture {
         assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.UNKNOWN);
     }
 
-    /** Expected to fail: without output, progress of format version 1 equals that of a job with other topics. */
     @Test
-    void detectsSharedTopicOfFormatVersion1WithoutOutput() throws Exception {
-        storeProgressOfFormatVersion1();
+    void doesNotTakeFormatVersion1WithoutOutputForJobWithOtherTopics() throws Exception {
+        storeProgressOfFormatVersion1(List.of());
 
-        StreamSnapshot.Overlap overlap =
-                sink.getDestination().inspectStream(topic, 0).overlap();
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(overlap).isNotEqualTo(StreamSnapshot.Overlap.NONE));
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NO_OUTPUT);
     }
 
-    private void storeProgressOfFormatVersion1() throws Exception {
+    private void storeProgressOfFormatVersion1(List<String> outputTopics) throws Exception {
         try (var former = broker.openProducer("keylane-" + topic + "-0")) {
             former.beginTransaction();
+            for (String outputTopic : outputTopics) {
+                former.send(new ProducerRecord<>(outputTopic, "a")).get();
+            }
             former.send(new ProducerRecord<>(topic + "-progress", "keylane-" + topic + "-0", "\1"))
                     .get();
             former.commitTransaction();

@@ -26,7 +26,7 @@ class RecordMergerTest {
     private static final int PARTITION_COUNT = 3;
 
     /** A window holds about 40 records. */
-    private final RecordMerger merger = new RecordMerger(new long[PARTITION_COUNT], PARTITION_COUNT * 16_000);
+    private final RecordMerger merger = new RecordMerger(new long[PARTITION_COUNT], PARTITION_COUNT * 16_000, 50_000);
 
     private final List<List<ConsumerRecord<byte[], byte[]>>> logs = IntStream.range(0, PARTITION_COUNT)
             .<List<ConsumerRecord<byte[], byte[]>>>mapToObj(partition -> new ArrayList<>())
@@ -163,29 +163,32 @@ class RecordMergerTest {
         assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertKeyOrder);
     }
 
-    /** Expected to fail: each window holds the whole first record of its partition, whatever its size. */
     @Test
     void staysWithinCapacityWithLargeRecordInEachPartition() {
         int valueBytes = 40_000;
-        merger.addSample(new long[] {1, 1, 1});
-        long addedCount = IntStream.range(0, PARTITION_COUNT)
-                .filter(partition -> !merger.isFull(partition)
-                        && merger.tryAddRecord(new ConsumerRecord<>(
+        for (int offset = 0; offset < 2; offset++) {
+            for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+                logs.get(partition)
+                        .add(new ConsumerRecord<>(
                                 "input",
                                 partition,
-                                0,
-                                0,
+                                offset,
+                                offset,
                                 TimestampType.CREATE_TIME,
                                 0,
                                 valueBytes,
                                 null,
                                 new byte[valueBytes],
                                 new RecordHeaders(),
-                                Optional.empty())))
-                .count();
+                                Optional.empty()));
+            }
+            drainLogs();
+        }
 
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(addedCount * valueBytes)
-                .isLessThanOrEqualTo(2 * PARTITION_COUNT * 16_000));
+        assertThat(polled).map(record -> record.partition()).containsExactly(0, 1, 2, 0, 1, 2);
+        assertThat(polled)
+                .map(record -> record.value() != null)
+                .containsExactly(true, false, false, true, false, false);
     }
 
     @Test

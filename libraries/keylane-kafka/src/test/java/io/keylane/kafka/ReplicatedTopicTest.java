@@ -1,8 +1,6 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -226,19 +224,22 @@ class ReplicatedTopicTest {
         }
     }
 
-    /** Expected to fail: only the transaction's producer id can write its marker, and each takeover uses one of its epochs. */
     @Test
     void writesOmittedMarkerAfterTakeoversHaveExhaustedProducerEpochs() throws Exception {
         try (var unmarked = new OpenTopic("exhausted-unmarked", List.of(3), Map.of());
                 var marked = new OpenTopic("exhausted-marked", List.of(1), Map.of())) {
-            commitWithOmittedMarker(unmarked, marked, "exhausted");
+            EncodedRecords records = commitWithOmittedMarker(unmarked, marked, "exhausted");
             first.setProducerEpoch("keylane-exhausted-0", Short.MAX_VALUE - 1);
 
-            try (StreamWriter current = marked.sink.getDestination().openStream("exhausted", 0)) {
-                assertThatExceptionOfType(AssertionError.class)
-                        .isThrownBy(() -> assertThatCode(current::readProgress).doesNotThrowAnyException())
-                        .withMessageContaining("which this job cannot write");
+            try (StreamWriter failed = marked.sink.getDestination().openStream("exhausted", 0)) {
+                assertThat(failed.readProgress()).isNull();
             }
+            try (StreamWriter current = marked.sink.getDestination().openStream("exhausted", 0)) {
+                assertThat(current.readProgress()).isNull();
+                current.publishRecords(records, new byte[1]);
+            }
+            assertThat(unmarked.transferValue("b")).containsExactly("a", "b");
+            assertThat(marked.transferValue("b")).containsExactly("a", "b");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,6 +131,36 @@ class SequenceSinkTest extends BrokerFixture {
                     .cause()
                     .isInstanceOf(KafkaException.class)
                     .hasMessageContaining("recreated");
+        }
+    }
+
+    /** Kafka 4.0 identifies a batch's topic by name. The test gives the request the new topic's id instead. */
+    @Test
+    void dropsReplayedRecordsThatRecreatedTopicHasAccepted() throws Exception {
+        try (StreamWriter former = startAttempt()) {
+            publishValues(former, 1, "a");
+            former.storeProgress(false);
+            byte[] formerId = getTopicIdBytes();
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+            var publication = CompletableFuture.runAsync(() -> publishValues(former, 2, "b"));
+            byte[] frame = interception.get().frame();
+            broker.recreateTopic(
+                    createClusterBuilder(broker.getProxy().getAddress())
+                            .setProperty("batch.size", "100")
+                            .build(),
+                    topic,
+                    1);
+            int idOffset = new String(frame, ISO_8859_1).indexOf(new String(formerId, ISO_8859_1));
+            System.arraycopy(getTopicIdBytes(), 0, frame, idOffset, formerId.length);
+            broker.produceRecords(List.of(new ProducerRecord<>(topic, "other")));
+            interception.get().deliverRequest();
+            interception.get().client().close();
+            assertThatThrownBy(publication::get).hasMessageContaining("recreated");
+        }
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(1);
+            publishValues(current, 2, "b", "c");
+            assertVisibleOutput(current, "other", "b", "c");
         }
     }
 
@@ -270,6 +303,16 @@ class SequenceSinkTest extends BrokerFixture {
             assertThat(current.readProgress())
                     .as("no transaction has stored later progress")
                     .containsExactly(0);
+        }
+    }
+
+    private byte[] getTopicIdBytes() {
+        try (AdminSession session = broker.openAdmin()) {
+            Uuid topicId = session.describeTopic(topic).topicId();
+            return ByteBuffer.allocate(2 * Long.BYTES)
+                    .putLong(topicId.getMostSignificantBits())
+                    .putLong(topicId.getLeastSignificantBits())
+                    .array();
         }
     }
 

@@ -10,6 +10,9 @@ public record StreamSnapshot(byte[] progress, boolean isDeferred, Overlap overla
     public enum Overlap {
         NONE,
         UNKNOWN,
+
+        /** The stream names no target and has no output anywhere, so only the job's other streams can tell. */
+        NO_OUTPUT,
         SHARED
     }
 }

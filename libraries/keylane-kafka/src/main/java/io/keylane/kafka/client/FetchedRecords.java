@@ -25,6 +25,7 @@ public final class FetchedRecords {
     private final int byteCount;
     private final List<DefaultRecordBatch> batches = new ArrayList<>();
     private volatile boolean isReleased;
+    private boolean isCopied;
     private long nextOffset;
     private int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
 
@@ -54,6 +55,12 @@ public final class FetchedRecords {
             nextOffset = Math.max(nextOffset, batch.nextOffset());
             lastLeaderEpoch = batch.partitionLeaderEpoch();
         }
+        // Queues count only byteCount, so a small slice must not keep a large response alive.
+        if (FetchResponse.recordsOrFail(data) instanceof MemoryRecords slice
+                && slice.buffer().hasArray()
+                && slice.buffer().array().length / 2 > byteCount) {
+            copyBatches();
+        }
     }
 
     public TopicPartition getPartition() {
@@ -79,6 +86,10 @@ public final class FetchedRecords {
 
     /** Copies the batches out of the response's buffer, which also holds those of other partitions. */
     public void copyBatches() {
+        if (isCopied) {
+            return;
+        }
+        isCopied = true;
         ByteBuffer buffer = ByteBuffer.allocate(
                 batches.stream().mapToInt(RecordBatch::sizeInBytes).sum());
         batches.forEach(batch -> batch.writeTo(buffer));

@@ -8,13 +8,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +48,29 @@ public record ProducerStates(long endOffset, List<DescribeProducersResponseData.
             RetryLoop retries, Collection<TopicPartition> partitions, ToIntFunction<String> getMinInSyncReplicas) {
         return retries.collectResults(
                 partitions, remaining -> tryLookUpStates(retries, remaining, getMinInSyncReplicas));
+    }
+
+    /** Returns whether a readable topic other than {@code excludedTopic} has state of the producer. It asks each leader once, and ignores errors. */
+    public static boolean isKnownInOtherTopic(RetryLoop retries, long producerId, String excludedTopic) {
+        Cluster cluster = retries.callAnyBroker(MetadataRequest.Builder.allTopics(), MetadataResponse.class)
+                .buildCluster();
+        for (Node node : retries.getClient().getView().responsiveBrokers()) {
+            var request = new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
+            cluster.partitionsForNode(node.id()).stream()
+                    .filter(partition -> !partition.topic().equals(excludedTopic))
+                    .collect(Collectors.groupingBy(
+                            PartitionInfo::topic, Collectors.mapping(PartitionInfo::partition, Collectors.toList())))
+                    .forEach((topic, indexes) -> request.addTopic(topic).setPartitionIndexes(indexes));
+            var response = retries.callBroker(node, request, DescribeProducersResponse.class);
+            if (response != null
+                    && response.data().topics().stream()
+                            .flatMap(topic -> topic.partitions().stream())
+                            .flatMap(partition -> partition.activeProducers().stream())
+                            .anyMatch(state -> state.producerId() == producerId)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Any replica answers {@code DescribeProducers}, so requests that check the leader epoch precede and follow it. */

@@ -43,7 +43,14 @@ public final class RecordCursor implements AutoCloseable {
 
     /** Returns about the heap that a decoded record needs. */
     public static long estimateBytes(ConsumerRecord<byte[], byte[]> record) {
-        long byteCount = (long) RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+        return estimateHeaderBytes(record)
+                + RECORD_OVERHEAD_BYTES
+                + record.serializedKeySize()
+                + record.serializedValueSize();
+    }
+
+    public static long estimateHeaderBytes(ConsumerRecord<byte[], byte[]> record) {
+        long byteCount = 0;
         for (Header header : record.headers()) {
             byteCount += HEADER_OVERHEAD_BYTES + (header.value() == null ? 0 : header.value().length);
         }
@@ -69,8 +76,10 @@ public final class RecordCursor implements AutoCloseable {
             long timestampDelta = fields.readSignedVarLong();
             long offset = baseOffset + fields.readSignedVarLong();
             if (offset >= startOffset) {
-                return decodeRecord(
+                ConsumerRecord<byte[], byte[]> record = decodeRecord(
                         offset, baseTimestamp + (timestampType == TimestampType.CREATE_TIME ? timestampDelta : 0));
+                releaseLargeWindow();
+                return record;
             }
         }
         return null;
@@ -79,6 +88,14 @@ public final class RecordCursor implements AutoCloseable {
     @Override
     public void close() {
         closeInput();
+    }
+
+    /** A large window has exactly one record, and the cursor may stay open long after it. */
+    private void releaseLargeWindow() {
+        if (window.getArray().length > WINDOW_BYTES) {
+            window.reset(smallWindow, 0, 0);
+            fields.reset(smallWindow, 0, 0);
+        }
     }
 
     private boolean openNextBatch() {

@@ -86,7 +86,10 @@ public record StreamConfig(
                 overlap = partitionOverlap;
             }
         }
-        return overlap;
+        return overlap == StreamSnapshot.Overlap.NONE
+                        && !ProducerStates.isKnownInOtherTopic(retries, entry.producerId(), progressTopic)
+                ? StreamSnapshot.Overlap.NO_OUTPUT
+                : overlap;
     }
 
     /** Searches the last offsets that {@code partition} had when the transaction of {@code entry} ended. */

@@ -73,10 +73,12 @@ final class StreamRecovery {
 
         List<ProgressRecord.Topic> resolvedTopics = new ArrayList<>();
         for (ProgressRecord.Topic topic : record.topics()) {
-            // A deleted or recreated topic has none of the stream's records.
+            // A deleted or recreated topic has none of the stream's records, unless Kafka took them by its name.
             Uuid currentId = topicIds.get(topic.name());
             if (currentId == null ? topic.positions().isEmpty() : currentId.equals(topic.id())) {
                 resolvedTopics.add(resolveTopic(topic, uncommitted, hasSameProducer));
+            } else if (currentId != null && topic.usesSequences() && hasProducerState(topic, record.producerId())) {
+                resolvedTopics.add(resolveTopic(moveToRecreatedTopic(topic, currentId), uncommitted, hasSameProducer));
             }
         }
         byte[] progress = uncommitted.isEmpty() ? record.progress() : record.previousProgress();
@@ -155,13 +157,15 @@ final class StreamRecovery {
         List<TopicPartition> committed = new ArrayList<>();
         List<TopicPartition> aborted = new ArrayList<>();
         states.forEach((partition, partitionStates) -> {
-            if (entry != null
-                    && partitionStates.findOpenEpoch(entry.producerId()) >= 0
-                    && (entry.producerId() != producerId || (isVersion1 && entry.marker() == null))) {
-                throw new ConnectorException(
-                        ("Kafka omitted a transaction marker of producerId=%d in partition %s, which this job cannot write."
-                                        + " Copy that transaction's records with a read_uncommitted consumer, then abort it with kafka-transactions.sh")
-                                .formatted(entry.producerId(), partition));
+            if (entry != null && partitionStates.findOpenEpoch(entry.producerId()) >= 0) {
+                if (isVersion1 && (entry.producerId() != producerId || entry.marker() == null)) {
+                    throw new ConnectorException(
+                            ("Kafka omitted a transaction marker of producerId=%d in partition %s, which this job cannot write."
+                                            + " Copy that transaction's records with a read_uncommitted consumer, then abort it with kafka-transactions.sh")
+                                    .formatted(entry.producerId(), partition));
+                } else if (entry.producerId() != producerId) {
+                    new FormerProducer(entry.producerId(), retries, catalog).abortTransaction(partition);
+                }
             }
             int openEpoch = partitionStates.findOpenEpoch(producerId);
             if (openEpoch >= 0) {
@@ -174,6 +178,28 @@ final class StreamRecovery {
         });
         session.writeMarkers(committed, true, catalog);
         session.writeMarkers(aborted, false, catalog);
+    }
+
+    private boolean hasProducerState(ProgressRecord.Topic topic, long producerId) {
+        return states.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().topic().equals(topic.name())
+                        && entry.getValue().findState(producerId) != null);
+    }
+
+    /** Kafka 4.0 appends a batch to whichever topic has its name. The stream keeps its counts, so that it drops those records. */
+    private ProgressRecord.Topic moveToRecreatedTopic(ProgressRecord.Topic topic, Uuid currentId) {
+        List<ProgressRecord.Position> positions = topic.positions().stream()
+                .filter(position -> states.containsKey(new TopicPartition(topic.name(), position.partition())))
+                .map(position -> new ProgressRecord.Position(
+                        position.partition(),
+                        position.recordCount(),
+                        position.previousCount(),
+                        position.confirmedCount(),
+                        ProgressRecord.Position.NO_OFFSET,
+                        /* searchOffset= */ 0,
+                        position.transactionEpoch()))
+                .toList();
+        return new ProgressRecord.Topic(topic.name(), currentId, true, topic.partitionCount(), positions);
     }
 
     private static ProgressRecord.Topic resolveTopic(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,17 @@ class FetchedRecordsTest {
         appendTransactionalRecord(0, 1, "a");
         log.put(log.position() - 2, (byte) 'b');
         assertThatThrownBy(() -> readRecords(0, 1)).isInstanceOf(CorruptRecordException.class);
+    }
+
+    @Test
+    void keepsNoReferenceToResponseOfWhichItIsSmallPart() {
+        appendTransactionalRecord(0, 1, "a");
+        data.setRecords(MemoryRecords.readableRecords(log.flip()));
+        FetchedRecords records = new FetchedRecords(new TopicPartition("input", 0), 0, data);
+
+        Arrays.fill(log.array(), (byte) 0);
+
+        assertThat(records.getBatches()).singleElement().matches(RecordBatch::isValid);
     }
 
     private static SimpleRecord createRecord(String value) {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,10 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
     private static final String CONTINUATION_SUFFIX = "-continued";
 
     private static final String ALREADY_CONTINUED = "Another restore has already continued the job's output";
+
+    private static final String UNKNOWN_TOPICS =
+            "The job's progress is of release 0.1.0, and no remaining output shows whether it writes the same topics."
+                    + " Unless it is first started and stopped with this release, it cannot be blocked and could resume";
 
     /**
      * Returns why the restored job would repeat output, or null. It only reads the streams of a predecessor that it
@@ -49,7 +54,12 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
             }
             streams.remove(0);
         }
-        if (streams.values().stream().allMatch(stream -> stream.overlap() == StreamSnapshot.Overlap.NONE)) {
+        Set<StreamSnapshot.Overlap> overlaps =
+                streams.values().stream().map(StreamSnapshot::overlap).collect(Collectors.toSet());
+        if (overlaps.equals(Set.of(StreamSnapshot.Overlap.NO_OUTPUT))) {
+            return UNKNOWN_TOPICS;
+        } else if (Set.of(StreamSnapshot.Overlap.NONE, StreamSnapshot.Overlap.NO_OUTPUT)
+                .containsAll(overlaps)) {
             return null;
         }
         String conflict = streams.values().stream()
@@ -59,14 +69,14 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
                 .orElse(null);
         if (conflict != null) {
             return conflict;
-        } else if (streams.values().stream().anyMatch(stream -> stream.overlap() == StreamSnapshot.Overlap.SHARED)) {
+        } else if (overlaps.contains(StreamSnapshot.Overlap.SHARED)) {
             return retiresPredecessor ? retireStreams(streams.keySet(), marker) : null;
         }
         // Each attempt writes stream 0, so it shows what the predecessor would write now.
-        return first != null && first.overlap() == StreamSnapshot.Overlap.UNKNOWN
-                ? "The job's progress is of release 0.1.0, and no remaining output shows whether it writes the same topics."
-                        + " Unless it is first started and stopped with this release, it cannot be blocked and could resume"
-                : null;
+        boolean isFirstUnknown = first != null
+                && (first.overlap() == StreamSnapshot.Overlap.UNKNOWN
+                        || first.overlap() == StreamSnapshot.Overlap.NO_OUTPUT);
+        return isFirstUnknown ? UNKNOWN_TOPICS : null;
     }
 
     /** Records a restore that leaves the predecessor untouched, so that a later one does not repeat its output unasked. */

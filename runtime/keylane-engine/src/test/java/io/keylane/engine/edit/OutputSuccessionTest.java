@@ -56,7 +56,14 @@ class OutputSuccessionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NONE, 41, false", "NONE, 50, false", "UNKNOWN, 41, true", "UNKNOWN, 50, true", "SHARED, 50, true"})
+    @CsvSource({
+        "NONE, 41, false",
+        "NONE, 50, false",
+        "UNKNOWN, 41, true",
+        "UNKNOWN, 50, true",
+        "SHARED, 50, true",
+        "NO_OUTPUT, 41, true"
+    })
     void leavesOriginalUntouchedByShadowOrRefusedRestore(
             StreamSnapshot.Overlap overlap, long epoch, boolean isRefused) {
         StreamWriter original = destination.openStream("original", 0);
@@ -65,6 +72,16 @@ class OutputSuccessionTest {
         assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true) != null).isEqualTo(isRefused);
         original.startAttempt(original.readProgress());
         assertThat(readProgress(0)).isEqualTo(new StreamProgress(3, epoch, 0));
+    }
+
+    @Test
+    void acceptsShadowIfAnyStreamHasOnlyOtherOutput() {
+        publishProgress(0, new StreamProgress(3, 50, 0));
+        publishProgress(1, new StreamProgress(3, 50, 0));
+        destination.overlap = StreamSnapshot.Overlap.NONE;
+        destination.streamsWithoutOutput.add(0);
+
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true)).isNull();
     }
 
     @Test

@@ -17,6 +17,7 @@ public final class FakeDestination implements Destination {
     final Map<Integer, byte[]> progressByStream = new HashMap<>();
     final List<String> calls = new ArrayList<>();
     public final Set<Integer> deferredStreams = new HashSet<>();
+    public final Set<Integer> streamsWithoutOutput = new HashSet<>();
     public StreamSnapshot.Overlap overlap = StreamSnapshot.Overlap.SHARED;
     boolean defersProgress;
 
@@ -56,7 +57,12 @@ public final class FakeDestination implements Destination {
     public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int index) {
         int streamIndex = toStreamIndex(jobInstanceId, index);
         byte[] progress = progressByStream.get(streamIndex);
-        return progress == null ? null : new StreamSnapshot(progress, deferredStreams.contains(streamIndex), overlap);
+        return progress == null
+                ? null
+                : new StreamSnapshot(
+                        progress,
+                        deferredStreams.contains(streamIndex),
+                        streamsWithoutOutput.contains(streamIndex) ? StreamSnapshot.Overlap.NO_OUTPUT : overlap);
     }
 
     /** All jobs share their streams, but the record of a continuation is separate. */
