@@ -67,7 +67,13 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
             boolean mayHaveMovedKeys = getClients()
                     .runRequests(
                             "read topic '%s'".formatted(topic),
-                            retries -> KeyPlacement.mayHaveMovedKeys(retries, topic, starts));
+                            // An import may set any retained offset, whatever the start setting.
+                            retries -> KeyPlacement.mayHaveMovedKeys(retries, topic, starts)
+                                    || (!start.equals(OffsetQuery.Target.LOG_START)
+                                            && KeyPlacement.mayHaveMovedKeys(
+                                                    retries,
+                                                    topic,
+                                                    listOffsets(retries, OffsetQuery.Target.LOG_START))));
             return mayHaveMovedKeys ? KeyMovement.POSSIBLY_MOVED : KeyMovement.ON_ADDITION;
         } catch (ConnectorException exception) {
             // A quota or a damaged batch must not keep a worker from starting: an existing job does not need these

@@ -21,14 +21,19 @@ import org.jspecify.annotations.Nullable;
 final class KafkaStreamWriter implements StreamWriter {
     private final StreamProducer producer;
     private final ProducerConfig config;
+    private final boolean hasUserPartitioner;
     private final RecordDecoder decoder = new RecordDecoder();
 
     /** For stored records that name no partition. */
     private final Map<String, RecordPartitioner> partitionersByTopic = new HashMap<>();
 
+    /** By topic, the lowest partition that stored records name and that the topic lacks. */
+    private final Map<String, Integer> missingPartitionsByTopic = new HashMap<>();
+
     KafkaStreamWriter(StreamProducer producer, ProducerConfig config) {
         this.producer = producer;
         this.config = config;
+        hasUserPartitioner = config.getClass(ProducerConfig.PARTITIONER_CLASS_CONFIG) != null;
     }
 
     void fenceProducers() {
@@ -52,6 +57,7 @@ final class KafkaStreamWriter implements StreamWriter {
 
     @Override
     public void startAttempt(byte[] progress) {
+        missingPartitionsByTopic.clear();
         runAction(() -> producer.startAttempt(progress));
     }
 
@@ -104,10 +110,23 @@ final class KafkaStreamWriter implements StreamWriter {
         int storedBytes = reader.getRemainingBytes();
         OutputRecord record = decoder.decodeRecord(reader);
         int partition = decoder.getPartition();
-        if (partition == RecordDecoder.NO_PARTITION) {
+        if (partition == RecordDecoder.NO_PARTITION || isPartitionReplaced(partition, target)) {
             partition = selectPartition(record, target);
         }
         target.appendRecord(decoder.getTopic(), partition, record, storedBytes);
+    }
+
+    /** A user's partitioner needs the key's object, which is not stored. */
+    private boolean isPartitionReplaced(int partition, RecordTarget target) {
+        String topic = decoder.getTopic();
+        if (partition >= missingPartitionsByTopic.getOrDefault(topic, Integer.MAX_VALUE)) {
+            return true;
+        }
+        boolean isReplaced = !hasUserPartitioner && target.canReplacePartition(topic, partition);
+        if (isReplaced) {
+            missingPartitionsByTopic.put(topic, partition);
+        }
+        return isReplaced;
     }
 
     /** A takeover drops published records by their count in each partition, so it must repeat the former writer's selection. */

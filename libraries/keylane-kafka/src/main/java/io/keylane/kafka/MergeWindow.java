@@ -8,9 +8,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The next records of one partition of a {@link RecordMerger}, in offset order. */
 final class MergeWindow {
+    /** The default {@code delivery.timeout.ms}: a correct timestamp is at most this much earlier than those before it in its partition. */
+    private static final long MAX_APPEND_DELAY_MILLIS = 120_000;
+
+    /** Why a timestamp that is ahead of most others in its window counts all the same. */
+    enum Trust {
+        NONE,
+
+        /** A default partitioner has moved the key to this partition. */
+        IF_DEFAULT_PARTITIONER,
+
+        /** The record was written during the merge, or to an added partition. */
+        ALWAYS
+    }
+
     /** {@code sampleIndex} is that of the first sample of end offsets that covers the record. */
     record Entry(
-            ConsumerRecord<byte[], byte[]> record, @Nullable ByteBuffer key, long sampleIndex) {}
+            ConsumerRecord<byte[], byte[]> record, @Nullable ByteBuffer key, long sampleIndex, Trust trust) {}
 
     /** All records below this offset were added. */
     long nextOffset;
@@ -74,11 +88,18 @@ final class MergeWindow {
 
     /**
      * Returns the time by which the window, which must not be empty, is merged: the timestamp of its first record. A full window has
-     * unknown records behind it, so a timestamp that is ahead of most others must not delay it.
+     * unknown records behind it, so a future timestamp must not delay it. But a correct one is also ahead of the records that an
+     * outage has delayed, so a trusted one counts.
      */
-    long getOrderTimestamp() {
-        long timestamp = entries.getFirst().record.timestamp();
-        return isFull() ? Math.min(timestamp, getMedianTimestamp()) : timestamp;
+    long getOrderTimestamp(boolean hasOnlyDefaultPartitioners) {
+        Entry head = entries.getFirst();
+        long timestamp = head.record.timestamp();
+        if (!isFull() || timestamp <= getMedianTimestamp()) {
+            return timestamp;
+        }
+        boolean isTrusted = head.trust == Trust.ALWAYS
+                || (head.trust == Trust.IF_DEFAULT_PARTITIONER && hasOnlyDefaultPartitioners);
+        return isTrusted && timestamp - MAX_APPEND_DELAY_MILLIS <= medianTimestamp ? timestamp : medianTimestamp;
     }
 
     /** The window must not be empty. */

@@ -41,7 +41,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     /** Samples after the final one and its two successors order no moved key, so a lagging reader keeps only this many. */
     private static final int MAX_LATE_SAMPLE_COUNT = 64;
 
-    private record Sample(long startMillis, long[] endOffsets) {}
+    private record Sample(long startMillis, long endEpochMillis, long[] endOffsets) {}
 
     private final FetchQueue queue;
     private final Fetcher fetcher;
@@ -80,8 +80,12 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 .sorted(Comparator.comparingInt(PartitionOffset::partition))
                 .map(start -> new PartitionInput(start, bufferBytes / partitions.size()))
                 .toList();
+        List<Integer> counts = alignment.getPartitionCounts();
         merger = new RecordMerger(
-                inputs.stream().mapToLong(input -> input.closedOffset).toArray(), WINDOW_BYTES, 2 * bufferBytes);
+                inputs.stream().mapToLong(input -> input.closedOffset).toArray(),
+                counts.subList(0, counts.size() - 1),
+                WINDOW_BYTES,
+                2 * bufferBytes);
         switchEndMillis = BrokerClient.getMonotonicMillis() + switchTimeoutMillis;
         updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
@@ -96,7 +100,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     @Override
     public void addSample(long startMillis, long[] endOffsets) {
         sampleCount.incrementAndGet();
-        newSamples.add(new Sample(startMillis, endOffsets));
+        newSamples.add(new Sample(startMillis, System.currentTimeMillis(), endOffsets));
         wakeUp.run();
     }
 
@@ -246,7 +250,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 continue;
             }
             int formerCount = merger.getRetainedSampleCount() + 1;
-            lastSampleIndex = merger.addSample(sample.endOffsets);
+            lastSampleIndex = merger.addSample(sample.endOffsets, sample.endEpochMillis);
             sampleCount.addAndGet(merger.getRetainedSampleCount() - formerCount);
             if (sample.startMillis >= switchEndMillis) {
                 finalSampleIndex = Math.min(finalSampleIndex, lastSampleIndex);

@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import io.keylane.kafka.MergeWindow.Entry;
+import io.keylane.kafka.MergeWindow.Trust;
 import io.keylane.kafka.client.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -34,17 +35,26 @@ final class RecordMerger {
     /** One extension takes at most this fraction of the capacity, which leaves some for windows that need one later. */
     private static final int EXTENSION_DIVISOR = 4;
 
+    /** A timestamp that is this much later than the clock at its sample is wrong. */
+    private static final long MAX_CLOCK_SKEW_MILLIS = 5000;
+
+    private record Sample(long[] endOffsets, long epochMillis) {}
+
     private final MergeWindow[] windows;
+    private final List<Integer> formerCounts;
     private final long capacityBytes;
     private final long maxLargeRecordBytes;
 
     /** The end offsets by partition, from {@code firstSampleIndex} on. They never decrease. */
-    private final List<long[]> samples = new ArrayList<>();
+    private final List<Sample> samples = new ArrayList<>();
 
     /** The entries of all windows, by key and partition. */
     private final Map<ByteBuffer, List<ArrayDeque<Entry>>> entriesByKey = new HashMap<>();
 
     private long firstSampleIndex;
+
+    /** Whether each key of the backlog so far is in the partition of a default partitioner, for a former count or the present one. */
+    private boolean hasOnlyDefaultPartitioners = true;
 
     /** The size of the records in all windows that exceed a window's share and are not stubs. */
     private long largeRecordBytes;
@@ -52,8 +62,11 @@ final class RecordMerger {
     /**
      * The windows share {@code capacityBytes}, which each may exceed by one record. Their extensions share the same size again. Records that
      * exceed a window's share become a {@link RecordStub} beyond {@code maxLargeRecordBytes} in all.
+     *
+     * @param formerCounts the topic's former partition counts, ascending; 1 stands for unknown ones
      */
-    RecordMerger(long[] startOffsets, long capacityBytes, long maxLargeRecordBytes) {
+    RecordMerger(long[] startOffsets, List<Integer> formerCounts, long capacityBytes, long maxLargeRecordBytes) {
+        this.formerCounts = List.copyOf(formerCounts);
         this.maxLargeRecordBytes = maxLargeRecordBytes;
         this.capacityBytes = capacityBytes;
         windows = Arrays.stream(startOffsets)
@@ -61,21 +74,21 @@ final class RecordMerger {
                 .toArray(MergeWindow[]::new);
     }
 
-    /** Returns the sample's index. */
-    long addSample(long[] endOffsets) {
+    /** Returns the sample's index. {@code epochMillis} is the wall clock at its end. */
+    long addSample(long[] endOffsets, long epochMillis) {
         long neededIndex = Long.MAX_VALUE;
         for (int partition = 0; partition < windows.length; partition++) {
             // A new leader drops records that were not replicated.
             for (int index = samples.size() - 1;
-                    index >= 0 && samples.get(index)[partition] > endOffsets[partition];
+                    index >= 0 && samples.get(index).endOffsets[partition] > endOffsets[partition];
                     index--) {
-                samples.get(index)[partition] = endOffsets[partition];
+                samples.get(index).endOffsets[partition] = endOffsets[partition];
             }
             neededIndex = Math.min(neededIndex, windows[partition].sampleIndex);
         }
         samples.subList(0, (int) (neededIndex - firstSampleIndex)).clear();
         firstSampleIndex = neededIndex;
-        samples.add(endOffsets);
+        samples.add(new Sample(endOffsets, epochMillis));
         for (int partition = 0; partition < windows.length; partition++) {
             advanceOffset(partition, windows[partition].nextOffset);
         }
@@ -123,8 +136,11 @@ final class RecordMerger {
         boolean needsStub = largeRecordBytes + getLargeRecordBytes(record) > maxLargeRecordBytes;
         ConsumerRecord<byte[], byte[]> retained = needsStub ? new RecordStub(record) : record;
         largeRecordBytes += getLargeRecordBytes(retained);
-        var entry =
-                new Entry(retained, record.key() == null ? null : ByteBuffer.wrap(record.key()), window.sampleIndex);
+        var entry = new Entry(
+                retained,
+                record.key() == null ? null : ByteBuffer.wrap(record.key()),
+                window.sampleIndex,
+                assessTimestamp(record, window.sampleIndex));
         window.addEntry(entry);
         if (entry.key() != null) {
             getKeyQueue(entry.key(), record.partition()).addLast(entry);
@@ -138,7 +154,7 @@ final class RecordMerger {
         MergeWindow window = windows[partition];
         window.nextOffset = Math.max(window.nextOffset, nextOffset);
         while (window.sampleIndex < getNextSampleIndex()
-                && samples.get((int) (window.sampleIndex - firstSampleIndex))[partition] <= nextOffset) {
+                && samples.get((int) (window.sampleIndex - firstSampleIndex)).endOffsets[partition] <= nextOffset) {
             window.sampleIndex++;
         }
     }
@@ -211,8 +227,28 @@ final class RecordMerger {
         return hasExtendedWindow;
     }
 
-    private static boolean needsExtension(MergeWindow window, long horizonTimestamp) {
-        return !window.isExtended() && window.isFull() && window.getOrderTimestamp() > horizonTimestamp;
+    private boolean needsExtension(MergeWindow window, long horizonTimestamp) {
+        return !window.isExtended()
+                && window.isFull()
+                && window.getOrderTimestamp(hasOnlyDefaultPartitioners) > horizonTimestamp;
+    }
+
+    /** In a backlog, only a record that may follow its key's move is trusted: an early poll of any other reverses nothing. */
+    private Trust assessTimestamp(ConsumerRecord<byte[], byte[]> record, long sampleIndex) {
+        byte[] key = record.key();
+        if (key == null) {
+            return Trust.NONE;
+        }
+        Trust trust = Trust.ALWAYS;
+        int partition = record.partition();
+        if (sampleIndex == 0 && (formerCounts.get(0) == 1 || partition < formerCounts.get(0))) {
+            boolean isFormer =
+                    formerCounts.stream().anyMatch(count -> KeyPlacement.isDefaultPartition(key, partition, count));
+            hasOnlyDefaultPartitioners &= isFormer || isInPresentPartition(record);
+            trust = isFormer ? Trust.NONE : Trust.IF_DEFAULT_PARTITIONER;
+        }
+        long sampleMillis = samples.get((int) (sampleIndex - firstSampleIndex)).epochMillis;
+        return record.timestamp() > sampleMillis + MAX_CLOCK_SKEW_MILLIS ? Trust.NONE : trust;
     }
 
     private long getLargeRecordBytes(ConsumerRecord<byte[], byte[]> record) {
@@ -232,9 +268,9 @@ final class RecordMerger {
             Entry head = window.peekEntry();
             if (head != null
                     && head.sampleIndex() <= maxSampleIndex
-                    && (earliest == null || window.getOrderTimestamp() < earliestTimestamp)) {
+                    && (earliest == null || window.getOrderTimestamp(hasOnlyDefaultPartitioners) < earliestTimestamp)) {
                 earliest = head;
-                earliestTimestamp = window.getOrderTimestamp();
+                earliestTimestamp = window.getOrderTimestamp(hasOnlyDefaultPartitioners);
             }
         }
         return Objects.requireNonNull(earliest);

@@ -160,6 +160,16 @@ class AddedPartitionTest extends BrokerFixture {
     }
 
     @Test
+    void suspectsAdditionLongBeforeStartSetting() throws Exception {
+        broker.produceRecords(IntStream.range(0, 4000)
+                .mapToObj(index -> new ProducerRecord<>(topic, "key-" + index, "0"))
+                .toList());
+
+        assertThat(KafkaSource.builder(cluster, topic).startAtLatest().build().discoverKeyMovement())
+                .isEqualTo(KeyMovement.POSSIBLY_MOVED);
+    }
+
+    @Test
     void countsMatchingKeysOfAllPartitions() throws Exception {
         createEmptyTopic(8);
         broker.produceRecords(IntStream.range(0, 40)

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
@@ -420,6 +421,23 @@ class KafkaSinkTest extends BrokerFixture {
             former.send(new ProducerRecord<>(topic + "-progress", "keylane-" + topic + "-0", "\1"))
                     .get();
             former.commitTransaction();
+        }
+    }
+
+    @Test
+    void publishesStoredRecordsOfPartitionThatRecreatedTopicLacks() throws Exception {
+        try (StreamWriter writer = openStream(0)) {
+            EncodedRecords records = consumer -> List.of(0, 3, 2).forEach(partition -> {
+                ByteWriter stored = new ByteWriter();
+                var record = new KafkaRecordWriter(topic.getBytes(UTF_8), stored);
+                record.writeKey("key-" + partition);
+                record.writeValue("value-" + partition);
+                record.writePartition(partition);
+                consumer.accept(new ByteReader(stored.toByteArray()));
+            });
+            writer.publishRecords(records, new byte[1]);
+
+            assertVisibleOutput(writer, "value-0", "value-3", "value-2");
         }
     }
 

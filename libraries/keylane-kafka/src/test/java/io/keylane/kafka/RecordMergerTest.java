@@ -26,7 +26,8 @@ class RecordMergerTest {
     private static final int PARTITION_COUNT = 3;
 
     /** A window holds about 40 records. */
-    private final RecordMerger merger = new RecordMerger(new long[PARTITION_COUNT], PARTITION_COUNT * 16_000, 50_000);
+    private final RecordMerger merger =
+            new RecordMerger(new long[PARTITION_COUNT], List.of(2), PARTITION_COUNT * 16_000, 50_000);
 
     private final List<List<ConsumerRecord<byte[], byte[]>>> logs = IntStream.range(0, PARTITION_COUNT)
             .<List<ConsumerRecord<byte[], byte[]>>>mapToObj(partition -> new ArrayList<>())
@@ -34,6 +35,7 @@ class RecordMergerTest {
     private final int[] addedCounts = new int[PARTITION_COUNT];
     private final List<ConsumerRecord<byte[], byte[]>> polled = new ArrayList<>();
     private int writtenCount;
+    private long clockMillis = 10_000_000;
 
     static LongStream generateSeeds() {
         return LongStream.range(0, 50);
@@ -54,7 +56,7 @@ class RecordMergerTest {
                 // The partitions of one sample are read at different times.
                 sample[sampledCount] = logs.get(sampledCount).size();
                 if (++sampledCount == PARTITION_COUNT) {
-                    merger.addSample(sample.clone());
+                    addSample(sample.clone());
                     sampledCount = 0;
                 }
             } else if (partition > 0 || step % 1000 < 500) {
@@ -88,7 +90,7 @@ class RecordMergerTest {
     void waitsForRecordsBelowEndOffsetOfNextSample() {
         appendRecord(0, "card", 1);
         appendRecord(2, "card", 2);
-        merger.addSample(new long[] {0, 0, 1});
+        addSample(new long[] {0, 0, 1});
         addRecords(2);
         assertThat(merger.pollRecord(this::addRecords)).isNull();
         takeSample();
@@ -134,6 +136,48 @@ class RecordMergerTest {
         assertKeyOrder();
     }
 
+    /** A broker's pause lets the key's second record pass older ones in another producer's buffer. All timestamps are correct. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "during the merge with any partitioner, true, 1, false",
+        "backlog of an added partition with any partitioner, false, 2, false",
+        "backlog of a former partition with a default partitioner, false, 1, true"
+    })
+    void keepsOrderOfKeyThatIsAheadOfDelayedRecords(
+            String description, boolean isDuringMerge, int partition, boolean hasDefaultPartitioner) {
+        if (isDuringMerge) {
+            takeSample();
+        }
+        appendKeyAheadOfDelayedRecords(partition, hasDefaultPartitioner);
+        drainLogs();
+
+        assertKeyOrder();
+    }
+
+    /** Expected to fail: within the look-ahead, the logs equal those in which the key's second record has a future timestamp. */
+    @Test
+    void keepsOrderOfKeyAheadOfDelayedRecordsInBacklogOfOtherPartitioner() {
+        appendKeyAheadOfDelayedRecords(1, false);
+        drainLogs();
+
+        assertThat(polled).hasSize(writtenCount);
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertKeyOrder);
+    }
+
+    @ParameterizedTest(name = "futureMillis={0} sampleMillis={1}")
+    @CsvSource({"30000, 2000", "600000, 10000000"})
+    void readsPastProvablyFutureRecordThatWasWrittenDuringMerge(long futureMillis, long sampleMillis) {
+        clockMillis = sampleMillis;
+        takeSample();
+        appendRecord(2, "future", futureMillis);
+        IntStream.range(0, 500).forEach(index -> appendRecord(2, "other", index));
+        appendRecord(2, "card", 1000);
+        appendRecord(0, "card", 1001);
+        drainLogs();
+
+        assertKeyOrder();
+    }
+
     @Test
     void extendsWindowThatHasMostlyFutureRecords() {
         mergeKeyBehindFutureRecords(30);
@@ -155,8 +199,8 @@ class RecordMergerTest {
     void keepsOrderOfSendingWhenRetryReachesFormerPartitionLate() {
         appendRecord(0, "card", 1000);
         appendRecord(2, "card", 9000);
-        merger.addSample(new long[] {0, 0, 1});
-        merger.addSample(new long[] {0, 0, 1});
+        addSample(new long[] {0, 0, 1});
+        addSample(new long[] {0, 0, 1});
         drainLogs();
 
         assertThat(polled).hasSize(writtenCount);
@@ -246,7 +290,7 @@ class RecordMergerTest {
     @Test
     void waitsNoLongerForOffsetsThatNewLeaderHasDropped() {
         appendRecord(0, "card", 1);
-        merger.addSample(new long[] {1, 7, 0});
+        addSample(new long[] {1, 7, 0});
         drainLogs();
 
         assertThat(polled).hasSize(1);
@@ -263,6 +307,18 @@ class RecordMergerTest {
         assertThat(merger.hasPassedSample(sampleIndex)).isTrue();
         takeSample();
         assertThat(merger.getRetainedSampleCount()).isEqualTo(1);
+    }
+
+    private void appendKeyAheadOfDelayedRecords(int partition, boolean hasDefaultPartitioner) {
+        String key = findKey(0, partition);
+        String firstOtherKey = hasDefaultPartitioner ? findKey(0, 0) : findKey(1, 1) + "-custom";
+        IntStream.range(0, 500)
+                .forEach(index ->
+                        appendRecord(0, hasDefaultPartitioner ? firstOtherKey : firstOtherKey + index, 5L * index));
+        appendRecord(0, key, 3000);
+        appendRecord(partition, key, 4200);
+        String delayedKey = findKey(1, partition);
+        IntStream.range(0, 500).forEach(index -> appendRecord(partition, delayedKey, 5L * index));
     }
 
     private void mergeKeyBehindFutureRecords(int futureCount) {
@@ -289,8 +345,23 @@ class RecordMergerTest {
                         Optional.empty()));
     }
 
+    private long addSample(long[] endOffsets) {
+        return merger.addSample(endOffsets, clockMillis);
+    }
+
+    private static String findKey(int formerPartition, int presentPartition) {
+        return IntStream.range(0, 1000)
+                .mapToObj(index -> "key-" + index)
+                .filter(name -> RecordPartitioner.hashKey(name.getBytes(UTF_8), 2) == formerPartition
+                        && RecordPartitioner.hashKey(name.getBytes(UTF_8), 3) == presentPartition
+                        && (formerPartition == presentPartition
+                                || !KeyPlacement.isDefaultPartition(name.getBytes(UTF_8), presentPartition, 2)))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private long takeSample() {
-        return merger.addSample(logs.stream().mapToLong(List::size).toArray());
+        return addSample(logs.stream().mapToLong(List::size).toArray());
     }
 
     private void addRecords(int partition) {

@@ -32,6 +32,20 @@ public final class RecordTarget {
         return state.getPartitionCount(topic);
     }
 
+    /**
+     * Returns whether records for {@code partition} may go to another one, because the topic was recreated with fewer. It waits for the
+     * brokers to agree. Sequences forbid it: partitions may be added before a takeover, which must repeat the selection.
+     */
+    public boolean canReplacePartition(String topic, int partition) {
+        return partition >= getPartitionCount(topic)
+                && !state.usesSequences(topic)
+                && partition
+                        >= admin.describeTopic(
+                                        topic, current -> current.partitions().size() > partition)
+                                .partitions()
+                                .size();
+    }
+
     /** Returns whether a former writer has published some of the following records of {@code topic}. */
     public boolean hasPublishedRecords(String topic) {
         return !state.selectOutputs(output -> output.isAheadOfRecords()
