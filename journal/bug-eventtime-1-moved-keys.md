@@ -17,22 +17,28 @@ never expired. The rule also trusted the first timestamp of an added partition, 
    sent and sample N covers B, sample N + 1 covers A. So B waits until it has been compared with everything up to N + 1, which includes open transactions, and it precedes
    everything beyond.
 4. **Timestamps order the rest**, to the millisecond. Within 16 MiB of look-ahead, a record also waits for an earlier one of its Kafka key, so a misdated record of another key has no
-   effect. Beyond it, a partition counts as no later than the median of its look-ahead. A window that lies far ahead is [extended](bug-streams-3-misdated-records-exceed-window.md).
+   effect. Beyond it, a partition counts as no later than the median of its look-ahead, unless [its first timestamp is trusted](bug-clients-3-delayed-records-reverse-moved-keys.md). A window that lies far ahead is [extended](bug-streams-3-misdated-records-exceed-window.md).
 5. **The end is a set of offsets:** the sample taken 5.5 minutes after the attempt began. After a checkpoint beyond it, a new attempt spreads the partitions again.
 
 ## What Kafka cannot tell
 
-Take two logs, each with one record of a key, both written while nothing sampled the end offsets. A batch stores an offset, a leader epoch, a producer id and sequence, and a timestamp. All but the
-timestamp are per partition, so the two orders of writing give the same bytes except for timestamps. "Old partition first" does not decide it: a producer with old metadata may write
-after one with new metadata. These cases remain:
+A batch stores an offset, a leader epoch, a producer id and sequence, and a timestamp. All but the timestamp are per partition. In each row, the reader has the same data in both histories when it must decide, and they need
+opposite decisions. A and B are records of one key, and P and Q are partitions.
 
-| Case | Why |
-|---|---|
-| The key's own two timestamps are reversed or equal, and no sample lies between the records | See above. Equal ones are ordered old partition first, by the two default partitioners. `LogAppendTime` replaces the producers' clocks with the brokers'. |
-| In a backlog, over half of a partition's look-ahead is misdated, and the key's other record is beyond the look-ahead | A larger look-ahead would move this limit, but no bounded one removes it. |
-| A producer keeps the old count for over 5.5 minutes | Kafka does not know a producer's metadata. `metadata.max.age.ms` extends the time. |
-| All three brokers that are asked learn of the partition later than a producer has written with it and the worker has fetched that record | Clients cannot read the controller's log. |
-| A new job starts just after an addition, and the keys at its start all match the present count, or the topic is empty | Kafka does not record additions. |
+| Case | First history | Second history |
+|---|---|---|
+| Reversed timestamps, no sample between | A goes to P with the time 2 from a fast clock. After its acknowledgment, B goes to Q with the time 1. | B goes to Q at time 1. A producer with the former count then sends A to P at time 2. One producer does the same after two additions, or with a partitioner that selects the other way. |
+| Equal timestamps | A goes to P, and B to Q in the same millisecond | The reverse, by a producer with the former count. The merge assumes the first. |
+| A retry without waiting | B is in Q. A is in the producer's buffer, and reaches P up to `delivery.timeout.ms` later. | B is in Q, and A does not exist. Waiting would delay all records by that timeout. Once A is there, the logs equal those of B, its acknowledgment, and then A with a slow clock. |
+| A producer keeps the old count for over 5.5 minutes | It is silent until the merge has ended, and then writes | It does not exist. Only an endless merge covers both; `metadata.max.age.ms` extends the time. |
+| Three brokers learn of the partition later than a producer has written to it and the worker has fetched the key's next record | As stated | No partition was added. Clients cannot read the controller's log. |
+
+Two cases are ambiguous only within a bound, so they have a fix that was not built:
+
+| Case | First history | Second history | The fix and its cost |
+|---|---|---|---|
+| In a backlog, a partition's look-ahead has records that lie ahead, and the deciding record is beyond it | They are misdated, and A is behind them. They must run first. | They are correct. One is B, and A is beyond another partition's look-ahead. They must wait. | An index of all keys of the backlog, which has no bound in memory, or one pass over the backlog for each look-ahead |
+| A new job starts just after an addition, and all retained keys match the present count or the topic is empty | A producer with the old count has not written yet | The topic never grew | A merge at the start of every job, which would then have one reader for 5.5 minutes |
 
 ## Rejected
 
@@ -51,4 +57,4 @@ after one with new metadata. These cases remain:
 A new attempt in that time starts the 5.5 minutes again, and load is not rebalanced. An open transaction or an unreachable partition stops the whole source. There are two handovers instead of one.
 At all times, each worker's fetches wait for one small request to up to three brokers; that latency is not measured. `Source.setAlignment` and `ReaderAlignment` have changed.
 
-**Expected failure.** `RecordMergerTest.keepsOrderOfMovedKeyWithoutUsableTimestamps` shows the first two rows of "What Kafka cannot tell". In the other three the records are not merged at all, and they have no test.
+**Expected failure.** In `RecordMergerTest`, `keepsOrderOfMovedKeyWithoutUsableTimestamps` shows reversed and equal timestamps and the look-ahead, and `keepsOrderOfSendingWhenRetryReachesFormerPartitionLate` the retry. In the other three cases the records are not merged at all, and they have no test.

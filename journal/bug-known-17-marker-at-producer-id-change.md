@@ -8,10 +8,13 @@ That affected the last transaction of an id, and those before it whose takeovers
 **Fix.** With 64 epochs left, the writer confirms that all its transactions have their markers, and uses up those epochs with empty transactions, which need no marker. Each transaction with records thus leaves
 about 64 epochs for its repair.
 
-**What remains.** About 60 takeovers in a row that all fail while the partition has no leader can still exhaust them, as can a last transaction of 0.2.0. The job then stops and names the remedy, as before.
+That left about 60 takeovers in a row that all fail, and a last transaction of 0.2.0. A larger reserve only moves that limit, because each takeover's fence takes an epoch. So a takeover that finds an open transaction of a former producer id now sends
+`WriteTxnMarkers` to the partition's leader (`FormerProducer`), as `kafka-transactions.sh abort` does, and publishes those records again. No coordinator decides for that id any more, so the abort races with nothing.
 
-**Test.** `RepeatedTakeoverTest.leavesEpochsForTakeoversAfterEachTransactionOfProducerId` sets the coordinator's epoch close to its limit. It also covers takeovers on both sides of the change.
+**Wrong guess.** That only a transaction's own producer id can write its marker.
+
+**What remains.** That request needs Alter on the cluster. Without it, Kafka offers no way to end the transaction; the job stops and names the permission. That message has no test. An omitted marker of 0.1.0 with a former id still stops the job, because its records may be the only copy.
+
+**Test.** `RepeatedTakeoverTest.leavesEpochsForTakeoversAfterEachTransactionOfProducerId` sets the coordinator's epoch close to its limit. It also covers takeovers on both sides of the change. `ReplicatedTopicTest.writesOmittedMarkerAfterTakeoversHaveExhaustedProducerEpochs` has Kafka omit a marker, and then sets the epoch that the failed takeovers would leave.
 
 **Cost.** Once in 32,700 transactions, a stream pauses for 64 requests. The whole test, with 13 transactions and a takeover, takes about 0.6 s on one broker.
-
-**Expected failure.** `ReplicatedTopicTest.writesOmittedMarkerAfterTakeoversHaveExhaustedProducerEpochs` has Kafka omit a marker, and then sets the epoch that the failed takeovers would leave. A takeover must fence the former writer before it can trust what it reads, and each fence takes an epoch, so a larger reserve only moves the limit.

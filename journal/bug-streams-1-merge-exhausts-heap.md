@@ -10,6 +10,10 @@
 
 **Test.** `AddedPartitionTest.evictsResponsesBeyondBufferSizeWithoutLosingOrRepeatingRecords`. It needs the new parameter, so only the script showed the failure.
 
-**Remaining.** Each window holds at least one whole record, so the partition count times the record size must fit in the heap. A window would have to keep only keys and timestamps, and fetch each value again. That was not attempted. `RecordMergerTest.staysWithinCapacityWithLargeRecordInEachPartition` is the expected failure.
+**Second fix.** Each window still held one whole record, and each open cursor the buffer of its last one. Records that exceed their window now share twice the buffer's size. Beyond that, the window keeps a `RecordStub` with the key and the timestamp,
+and the reader fetches the record again when it is next. A cursor releases a large buffer at once, and a response is not decoded until a sample covers its first record. A lagging reader also kept every sample, 8 bytes per partition each; after the
+final sample, it keeps 64. The tests are `RecordMergerTest.staysWithinCapacityWithLargeRecordInEachPartition` and the rows with large values of the test above. The limit on samples has no test.
 
-**Cost.** One copy of each batch, and repeated fetches of a batch that exceeds its partition's share: by calculation 8 for 1 MB in 250 interleaved partitions with 512 MiB. Neither is measured.
+Outside the merge, a queued partition's batches kept their whole response alive, while the queue counted only their own bytes. Batches that are less than half of their response are now copied (`FetchedRecordsTest.keepsNoReferenceToResponseOfWhichItIsSmallPart`).
+
+**Cost.** One copy of each batch, and repeated fetches of a batch that exceeds its partition's share: by calculation 8 for 1 MB in 250 interleaved partitions with 512 MiB. Neither is measured. Each stub costs a round trip, during which the merge waits.

@@ -412,6 +412,19 @@ class KafkaSinkTest extends BrokerFixture {
         assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NO_OUTPUT);
     }
 
+    /** Expected to fail: a sink without output leaves no trace in format version 1, so the job equals one without that sink. */
+    @Test
+    void detectsSharedTopicOfFormatVersion1ThatHasOnlyOtherOutput() throws Exception {
+        broker.createTopic(topic + "-other", Map.of());
+        storeProgressOfFormatVersion1(List.of(topic + "-other"));
+
+        StreamSnapshot.Overlap overlap =
+                sink.getDestination().inspectStream(topic, 0).overlap();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(overlap).isNotEqualTo(StreamSnapshot.Overlap.NONE));
+    }
+
     private void storeProgressOfFormatVersion1(List<String> outputTopics) throws Exception {
         try (var former = broker.openProducer("keylane-" + topic + "-0")) {
             former.beginTransaction();

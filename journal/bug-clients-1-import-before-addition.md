@@ -1,0 +1,13 @@
+# An import from before an addition reversed moved keys
+
+**Found by** a model's independent test of the clients, before the release.
+
+**Symptom.** A job with `startAtLatest()` imported offset 0 for a topic that had grown. 94 of 200 keys ran out of order.
+
+**Cause.** The worker looked for misplaced keys at the source's start setting, which an import overrides.
+
+**Fix.** It also looks at the oldest offsets. A count never falls, so keys that match the present count there rule out an addition after any retained offset. Merging after every import was rejected, because a topic that never grew would have one reader for 5.5 minutes.
+
+**Test.** `AddedPartitionTest.suspectsAdditionLongBeforeStartSetting`.
+
+**Cost.** A new job that starts at the end also merges for 5.5 minutes if the topic retains records from before an addition.

@@ -1,0 +1,25 @@
+# Three leads about recreated topics and aborts
+
+**Found by** a model's independent test of the Kafka connector, from reading the code.
+
+## Kafka 4.0 appends batches to a recreated topic
+
+**Cause.** Version 12 of `Produce`, the last of Kafka 4.0, names the topic. Until the writer's metadata shows the new id, a batch without a transaction goes to the new topic, which accepts any first sequence. The takeover assumed that the new topic
+had none of the stream's records, and published them again. Kafka 4.1 refuses the old id.
+
+**Fix.** If the new topic has state of the stream's producer id, the takeover keeps the old counts, and so drops those records. A batch that is still in flight during the takeover's lookup is not covered.
+
+**Test.** `SequenceSinkTest.dropsReplayedRecordsThatRecreatedTopicHasAccepted`, which rewrites the request's topic id. No broker of 4.0 was run.
+
+**Cost.** None.
+
+## A deleted partition counts as committed if another one has a marker
+
+This is right. The writer asks for the commit only after all partitions have acknowledged their records, so a commit marker anywhere shows that the coordinator committed those of the deleted partition too. Either its marker was written, a consumer read the
+records and the topic was then deleted, or the deletion came first. The only trace of the difference was in the deleted log. Publishing again would repeat output in the first history.
+
+## Kafka 4.0.0 raises the epoch twice at an abort
+
+It does: when it fences a producer, its `TransactionCoordinator` stores the raised epoch, and `prepareAbortOrCommit` raises it again. 4.0.1 removes the first. `ProgressLog.Entry.isAborted` is then false, which has two effects. The takeover stores a replacement, which is harmless.
+And if retention has also removed the transaction's output, the job stops instead of publishing it again. Accepting that marker would be wrong: any version writes the same one if it omits a commit marker in the progress topic and aborts the next transaction before its progress record.
+The guide names the limit. This was read in the source of both versions, and not run.
