@@ -52,6 +52,17 @@ final class ReadTest {
         assertThat(cluster.reports.get("c").jobs().get(0).laggingShards()).containsExactly(0, 1, 2, 3);
     }
 
+    /** The first read of a snapshot blocks the copy loop until the store has flushed the shard. */
+    @Test
+    void servesOutboxesWhileSnapshotReadIsBlocked() {
+        job.runEpochs(3);
+        cluster.simulation.findRunningNode("a").setLoopDelay(loop -> loop.equals("storage-copy") ? 20_000_000_000L : 0);
+        long startNanos = cluster.simulation.getNanos();
+
+        assertThat(probe.readOutboxes("a", 0, 0, job.state.completed)).isNotEmpty();
+        assertThat(cluster.simulation.getNanos() - startNanos).isLessThan(1_000_000_000L);
+    }
+
     @Test
     void refusesReadThatRacesWithShardDeletion() {
         job.runEpochs(10);

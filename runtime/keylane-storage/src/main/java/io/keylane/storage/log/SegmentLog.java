@@ -152,9 +152,8 @@ public final class SegmentLog {
     public void deleteFile(LogFile file) {
         files.remove(file);
         diskBytes -= file.getEntries().stream().mapToLong(LogEntry::getLength).sum();
-        // The copy loop first finishes the reads that it was given. On the log loop, deletions would delay group
-        // commits.
-        context.runTask(context.getCopyLoop(), () -> {
+        // This loop first finishes the reads that it was given. On the log loop, deletions would delay group commits.
+        context.runTask(context.getLogReadLoop(), () -> {
             try {
                 context.getDisk().deleteFile(file.getName());
                 context.getDisk().syncDirectory();

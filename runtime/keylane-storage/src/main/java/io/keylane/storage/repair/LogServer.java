@@ -67,7 +67,7 @@ final class LogServer {
                 || (isWithinRate(request.isThrottled())
                         && selectRecords(tips, lowestTip, request.maxPageBytes(), selections));
 
-        context.computeResult(context.getCopyLoop(), () -> readBatches(selections), batches -> {
+        context.computeResult(context.getLogReadLoop(), () -> readBatches(selections), batches -> {
             if (request.isThrottled()) {
                 throttle.recordBytes(
                         batches.stream()
@@ -181,7 +181,7 @@ final class LogServer {
         return shards;
     }
 
-    /** Runs on the copy loop. It stops at a corrupt record. */
+    /** Runs on the log read loop. It stops at a corrupt record. */
     private List<SegmentBatch> readBatches(List<Selection> selections) {
         List<SegmentBatch> batches = new ArrayList<>();
         LogReader reader = new LogReader(context);

@@ -59,8 +59,7 @@ public final class JobPurges {
             return "the trimming of its log";
         } else if (!purge.isAwaitingDeletions) {
             purge.isAwaitingDeletions = true;
-            // Deletions run on the copy loop.
-            context.runTask(context.getCopyLoop(), () -> {}, () -> purge.areFilesDeleted = true);
+            context.runAfterReleases(() -> purge.areFilesDeleted = true);
         }
         return purge.areFilesDeleted ? "" : "the deletion of log files";
     }

@@ -108,7 +108,7 @@ public final class LogTrimmer {
         }
         isMeasuringDisk = true;
         long logBytes = log.getDiskBytes();
-        context.computeResult(context.getCopyLoop(), context.getDisk()::getFreeBytes, byteCount -> {
+        context.computeResult(context.getLogReadLoop(), context.getDisk()::getFreeBytes, byteCount -> {
             freeBytes = byteCount;
             measuredLogBytes = logBytes;
             freeWeightBytes = (long) ((double) byteCount * (getWeightBytes() + 1.0) / (log.getDiskBytes() + 1.0));

@@ -36,14 +36,11 @@ public final class NodePurges {
         return "";
     }
 
-    /** The copy loop first finishes the deletion of log files, and the apply loop that of shards. */
+    /** The deletion of log files finishes first, and on the apply loop that of shards. */
     private CompletableFuture<Boolean> startPurge(PurgeRequest request) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        context.runTask(
-                context.getCopyLoop(),
-                () -> {},
-                () -> context.runTask(
-                        context.getApplyLoop(), () -> JobPurges.purgeStore(context, request, List.of(), result)));
+        context.runAfterReleases(() -> context.runTask(
+                context.getApplyLoop(), () -> JobPurges.purgeStore(context, request, List.of(), result)));
         return result;
     }
 }

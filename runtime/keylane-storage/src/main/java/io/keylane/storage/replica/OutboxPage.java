@@ -54,7 +54,7 @@ public final class OutboxPage {
     public static void readPages(StorageContext context, JobReplica job, List<OutboxPage> pages, Runnable onDone) {
         Runnable readTask = () -> pages.forEach(page -> page.readOutboxes(new LogReader(context)));
         job.getLog()
-                .runWhenDurable(() -> context.runTask(context.getCopyLoop(), readTask, () -> {
+                .runWhenDurable(() -> context.runTask(context.getLogReadLoop(), readTask, () -> {
                     pages.stream().filter(OutboxPage::isCorrupt).forEach(OutboxPage::discardCorruptOutbox);
                     onDone.run();
                 }));

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * message of this context has any effect, so a node can replace it after a store failure.
  *
  * <p>The main loop owns all replica state and calls these methods, unless one says otherwise. Blocking work runs on the
- * log loop (log writes), the apply loop (changes to the store), the copy loop (snapshots and log reads) and readers.
+ * log loop (log writes), the log read loop (reads and deletions of log files), the apply loop (changes to the store),
+ * the copy loop (snapshots) and readers.
  */
 public final class StorageContext {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageContext.class);
@@ -37,6 +38,7 @@ public final class StorageContext {
     private final Consumer<RuntimeException> failureHandler;
     private final List<EventLoop> loops = new ArrayList<>();
     private final EventLoop logLoop;
+    private final EventLoop logReadLoop;
     private final EventLoop applyLoop;
     private final EventLoop copyLoop;
     private final Set<ShardSnapshot> openSnapshots = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -57,9 +59,10 @@ public final class StorageContext {
         this.disk = disk;
         this.failureHandler = failureHandler;
         this.logLoop = environment.createLoop("storage-log");
+        this.logReadLoop = environment.createLoop("storage-read-log");
         this.applyLoop = environment.createLoop("storage-apply");
         this.copyLoop = environment.createLoop("storage-copy");
-        loops.addAll(List.of(logLoop, applyLoop, copyLoop));
+        loops.addAll(List.of(logLoop, logReadLoop, applyLoop, copyLoop));
     }
 
     public Environment getEnvironment() {
@@ -94,6 +97,11 @@ public final class StorageContext {
 
     public EventLoop getLogLoop() {
         return logLoop;
+    }
+
+    /** A takeover's output waits for this loop, so its tasks must not wait for the store, as a snapshot's first read does. */
+    public EventLoop getLogReadLoop() {
+        return logReadLoop;
     }
 
     public EventLoop getApplyLoop() {
@@ -195,6 +203,11 @@ public final class StorageContext {
                 snapshot.close();
             }
         });
+    }
+
+    /** Runs {@code action} on the main loop after the submitted deletions of log files and closings of snapshots. */
+    public void runAfterReleases(Runnable action) {
+        runTask(logReadLoop, () -> {}, () -> runTask(copyLoop, () -> {}, action));
     }
 
     /** Ends all loops. The last one closes the store and runs {@code onClosed}. */
