@@ -106,6 +106,7 @@ final class ChaosRun {
                     injector,
                     recovery,
                     recorder.getObserver().getGaps(),
+                    load.getEndEpochMillis(),
                     recorder.createLatencies(load),
                     recorder.getLedger(),
                     violations,

@@ -41,6 +41,10 @@ final class InputLoad implements ScoreLatencies.Schedule {
         return Math.min(manifest.startIndex() + Math.max(0, eventCount), manifest.endIndex() - 1);
     }
 
+    long getEndEpochMillis() {
+        return getScheduledEpochMillis(manifest.endIndex());
+    }
+
     /** Returns the number of records that the broker has acknowledged since the first event of the preload. */
     long waitForCompletion(int closingEventCount) {
         producer.waitForReport();

@@ -31,13 +31,16 @@ public record RandomScenario(long seed, Duration duration, List<FaultType> enabl
             status = context.recovery().waitForRecovery();
             if (status != null) {
                 long nowMillis = System.currentTimeMillis();
+                // The last episode may outlast the input, and the output has caught up.
+                long gapEndMillis = Math.min(nowMillis, context.inputEndEpochMillis());
                 context.log()
                         .logEvent("Healthy after %d ms: attempt %d, leader %s, longest output gap %d ms"
                                 .formatted(
                                         nowMillis - endEpochMillis,
                                         status.attempt(),
                                         status.leader(),
-                                        context.gaps().findLongestGapMillis(startEpochMillis, nowMillis, nowMillis)));
+                                        context.gaps()
+                                                .findLongestGapMillis(startEpochMillis, nowMillis, gapEndMillis)));
             }
         }
     }

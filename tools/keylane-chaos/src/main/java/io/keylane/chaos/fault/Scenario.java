@@ -16,6 +16,7 @@ public interface Scenario {
             FaultInjector injector,
             RecoveryMonitor recovery,
             OutputGaps gaps,
+            long inputEndEpochMillis,
             ScoreLatencies latencies,
             CheckpointLedger ledger,
             Violations violations,
