@@ -23,6 +23,7 @@ import java.util.List;
  */
 public final class FixtureJob implements Job {
     static final String NAME = "fixture";
+    static final long SESSION_GAP_MILLIS = 205;
 
     @Override
     public String getName() {
@@ -54,7 +55,7 @@ public final class FixtureJob implements Job {
     }
 
     /** Each key occurs in at most 700 consecutive numbers, so some keys end before a resume and others span it. */
-    private static String selectKey(long number) {
+    static String selectKey(long number) {
         return "cärd-" + (number % 7 + number / 100);
     }
 
@@ -71,7 +72,7 @@ public final class FixtureJob implements Job {
                 .reduce("chained-sums", Long::sum)
                 .map(sum -> "sum %d %d %d".formatted(sum.key(), sum.window().startMillis(), sum.value()))
                 .writeTo(sink);
-        numbers.window(Windows.createSessions(Duration.ofMillis(205)), FixtureJob::getEventTime)
+        numbers.window(Windows.createSessions(Duration.ofMillis(SESSION_GAP_MILLIS)), FixtureJob::getEventTime)
                 .countRecords("sessions")
                 .map(count ->
                         "session %s %d %d".formatted(count.key(), count.window().startMillis(), count.value()))

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,9 +162,30 @@ class ReleasedDataIT extends AccountClusterFixture {
                         Files.readAllLines(fixtureDirectory.resolve("expected-state.jsonl")).stream()
                                 .map(ReleasedDataIT::removeSessionTimerTime)
                                 .toList());
+        checkSessionTimers(export);
     }
 
-    /** A session's timer moves to the session's end only when it becomes due, so its time depends on when watermarks arrive. */
+    /**
+     * A session's timer moves to the session's end only when it becomes due, so its time depends on when watermarks
+     * arrive. It is one gap after one of its key's records, and above the final watermark.
+     */
+    private static void checkSessionTimers(String export) {
+        long watermark = FixtureJob.getEventTime(END_OFFSET - 1) - 1;
+        List<String> pendingTimers = LongStream.range(0, END_OFFSET)
+                .filter(number -> getSessionEnd(number) > watermark)
+                .mapToObj(number -> "{\"operator\":\"sessions\",\"key\":\"%s\",\"timer\":%d,\"tag\":\"\"}"
+                        .formatted(FixtureJob.selectKey(number), getSessionEnd(number)))
+                .toList();
+        assertThat(export.lines().skip(1).filter(line -> !removeSessionTimerTime(line)
+                        .equals(line)))
+                .isNotEmpty()
+                .isSubsetOf(pendingTimers);
+    }
+
+    private static long getSessionEnd(long lastNumber) {
+        return FixtureJob.getEventTime(lastNumber) + FixtureJob.SESSION_GAP_MILLIS;
+    }
+
     private static String removeSessionTimerTime(String line) {
         return line.replaceFirst("(\"sessions\".*\"timer\":)\\d+", "$1");
     }
