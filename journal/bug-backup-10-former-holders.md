@@ -19,6 +19,9 @@ Reading the code also showed that a restore or import could begin during an eras
 
 **Test.** `ErasureScopeTest`, `PurgeTest`, `ClusterStateTest.keepsNodesOfDeletedJobInSnapshotAndBackup`.
 
-**Cost.** After any job was deleted or replaced, each erasure needs all storage nodes that are not wiped, whichever jobs they had. A node that only 0.2.0 used for a replaced job, and that has not reported to the current leader, stays unknown.
+**Cost.** After any job was deleted or replaced, each erasure needs all storage nodes that are not wiped, whichever jobs they had.
 
-**Expected failure.** `ErasureScopeTest.includesUnrecordedNodeThatCurrentLeaderHasNotHeardFrom`. While that node is down, the coordinators' state equals that of a cluster which never had it, so no rule fails only the first. The test builds such a state without a snapshot of 0.2.0.
+**Jobs that 0.2.0 replaced.** While such a job's node is down, the coordinators' state equals that of a cluster which never had it, so no rule can name that node, as the former expected failure demanded.
+But the state does show that the job's holders are unknown: `StorageMembership` now lists the jobs whose holders it has recorded. While a deleted job is not among them, an erasure says so and exits with 1.
+`--storage-nodes`, or a local cluster's list of nodes, supplies the names once, and the erasure then waits for each. A deployment that has deleted or replaced a job under an earlier release needs that one step.
+The test is `ErasureScopeTest.reportsUnrecordedJobUntilItsNodesAreNamed`.

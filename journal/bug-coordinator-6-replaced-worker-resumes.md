@@ -13,4 +13,4 @@ Refusing it at once would be wrong: a delayed registration can make a dead proce
 
 **Cost.** None measured.
 
-**Left.** Two storage processes of one name still alternate. The finder saw no wrong result from that.
+Storage processes have [their own rule](bug-storage-9-two-processes-with-one-name.md).

@@ -70,6 +70,11 @@ final class AdminRoutes {
                 "POST",
                 "/decommission/wiped",
                 query -> awaitResult(callLeader(leader -> leader.markNodeWiped(query.getOrDefault("node", "")))));
+        context.addAdminRoute(
+                "POST",
+                "/former-holders",
+                query -> callLeader(leader -> leader.tryRecordFormerHolders(
+                        List.of(query.getOrDefault("nodes", "").split(",", -1)))));
         for (boolean isRegistered : new boolean[] {true, false}) {
             context.addAdminRoute(
                     "POST",

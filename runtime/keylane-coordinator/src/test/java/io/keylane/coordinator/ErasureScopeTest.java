@@ -1,14 +1,18 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.ErasureScope.Holder;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.ClusterRecord;
+import io.keylane.coordinator.state.ClusterState;
+import io.keylane.coordinator.state.Command;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,33 +56,41 @@ final class ErasureScopeTest {
 
         ErasureScope scope = cluster.getLeader().describeErasureScope(jobName);
         assertThat(scope.deletedJobIds()).containsExactly(1);
+        assertThat(scope.unrecordedJobIds()).isEmpty();
         assertThat(findLostNode()).containsExactly(new Holder(LOST_NODE, null, false, false));
 
         awaitRequest(cluster.getLeader().decommissionNode(LOST_NODE, true));
         assertThat(findLostNode()).singleElement().matches(Holder::isRemoved);
     }
 
-    /**
-     * Expected to fail: a snapshot of release 0.2.0 does not name the nodes of a replaced job. Like that snapshot, this
-     * state has a deleted job, and no trace of a node that is down.
-     */
+    /** As with a snapshot of release 0.2.0, the state has a deleted job, and no trace of its node that is down. */
     @Test
-    void includesUnrecordedNodeThatCurrentLeaderHasNotHeardFrom() {
+    void reportsUnrecordedJobUntilItsNodesAreNamed() {
         var upgraded = new ScriptedCluster(3, 4, Duration.ofMinutes(10));
         upgraded.crashNode(LOST_NODE);
-        upgraded.startWorkers();
-        upgraded.runUntilState(JobState.RUNNING, 1);
-        ScriptedCluster.WORKER_NAMES.forEach(upgraded::crashNode);
         upgraded.runForMillis(5000);
-        upgraded.runUntil(upgraded.getLeader().deleteJob(jobName, false)::isDone, 5000);
-        upgraded.log.changeLeader();
+        ClusterRecord empty = new ClusterState().createClusterRecord();
+        var record = new ClusterRecord(
+                upgraded.log.getCommittedState().getIdentity(),
+                1,
+                List.of(),
+                Map.of(),
+                empty.storageMembership(),
+                empty.savepoints());
+        upgraded.log.commitEntry(new Command("", 0, new Change.MergeClusterRecord(record)).toBytes());
         upgraded.runForMillis(5000);
 
         ErasureScope scope = upgraded.getLeader().describeErasureScope(jobName);
+        assertThat(scope.holders()).map(Holder::name).doesNotContain(LOST_NODE);
+        assertThat(scope.unrecordedJobIds()).containsExactly(1);
 
-        assertThat(scope.deletedJobIds()).containsExactly(1);
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(scope.holders()).map(Holder::name).contains(LOST_NODE));
+        upgraded.runUntil(() -> upgraded.getLeader().tryRecordFormerHolders(List.of(LOST_NODE)), 5000);
+        upgraded.log.changeLeader();
+        upgraded.runForMillis(5000);
+
+        scope = upgraded.getLeader().describeErasureScope(jobName);
+        assertThat(scope.holders()).contains(new Holder(LOST_NODE, null, false, false));
+        assertThat(scope.unrecordedJobIds()).isEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
@@ -37,6 +38,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +77,7 @@ public final class StorageNode implements MessageHandler {
     private String storeFailure = "";
     private int corruptionCount;
     private boolean isStopped;
+    private Consumer<String> refusalHandler = LOGGER::error;
 
     public StorageNode(
             Environment environment,
@@ -123,6 +126,11 @@ public final class StorageNode implements MessageHandler {
         return isCurrent ? null : "Some shards have not caught up";
     }
 
+    /** {@code handler} gets the reason when the node has stopped, because another process has its name. */
+    public void setRefusalHandler(Consumer<String> handler) {
+        refusalHandler = handler;
+    }
+
     public void setLatencyProfile(LatencyProfile profile) {
         scheduler.setProfile(profile);
     }
@@ -145,6 +153,11 @@ public final class StorageNode implements MessageHandler {
             if (refusal != null) {
                 environment.getTransport().sendMessage(senderName, refusal);
             }
+        } else if (message instanceof RegistrationRefusal refusal
+                && refusal.incarnation() == incarnation
+                && !isStopped) {
+            var unused = stop();
+            refusalHandler.accept("The coordinators refused this storage node: " + refusal.reason());
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);
         } else if (service != null && message instanceof ReplicaReport report) {

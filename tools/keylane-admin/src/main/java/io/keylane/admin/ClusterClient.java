@@ -166,6 +166,12 @@ public final class ClusterClient {
                 client.postJson(findLeaderAddress(), "/decommission/wiped", Map.of("node", nodeName), Boolean.class));
     }
 
+    /** Returns whether the coordinators know the holders of all deleted jobs. If not, they begin to store {@code nodeNames} as those. */
+    public boolean tryRecordFormerHolders(List<String> nodeNames) {
+        return retryRequest(() -> client.postJson(
+                findLeaderAddress(), "/former-holders", Map.of("nodes", String.join(",", nodeNames)), Boolean.class));
+    }
+
     public ErasureScope describeErasureScope(String jobName) {
         return retryRequest(() ->
                 client.getJson(findLeaderAddress(), "/erasure-scope", Map.of("job", jobName), ErasureScope.class));

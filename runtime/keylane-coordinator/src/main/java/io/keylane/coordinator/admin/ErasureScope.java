@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param holders the storage nodes whose files may have entries of that job or of a deleted one
  * @param deletedJobIds the jobs that were deleted or replaced, and the imports that were discarded
  * @param lostJobs describes each job that may be the named one, whose data a node has but which the log lacks
+ * @param unrecordedJobIds the deleted jobs that nodes other than {@code holders} may have
  */
-public record ErasureScope(int jobId, List<Holder> holders, int[] deletedJobIds, List<String> lostJobs) {
+public record ErasureScope(
+        int jobId, List<Holder> holders, int[] deletedJobIds, List<String> lostJobs, List<Integer> unrecordedJobIds) {
     /**
      * @param endpoint null if the leader has not heard from the node
      * @param isInPlacement whether the node follows the job's checkpoints

@@ -62,6 +62,7 @@ final class ErasureScopes {
                                 .flatMapToInt(StorageRegistry::listJobIds)
                                 .anyMatch(jobId -> jobId == lost.jobId()))
                         .map(KnownJob::describeJob)
-                        .toList());
+                        .toList(),
+                state.listUnrecordedJobIds());
     }
 }

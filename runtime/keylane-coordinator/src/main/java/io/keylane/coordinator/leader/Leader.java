@@ -136,6 +136,7 @@ public final class Leader implements MessageHandler {
         }
         if (command.change() instanceof Change.RegisterSavepoint
                 || command.change() instanceof Change.RecordZone
+                || command.change() instanceof Change.RecordFormerHolders
                 || command.change() instanceof Change.MergeClusterRecord) {
             return;
         } else if (command.change() instanceof DecommissionNode) {
@@ -209,6 +210,21 @@ public final class Leader implements MessageHandler {
     /** Records that erasures need not reach a decommissioned node. The result completes at the commit. */
     public CompletableFuture<Boolean> markNodeWiped(String nodeName) {
         return storageAdmin.addRequest(new DecommissionNode(nodeName, true, true));
+    }
+
+    /**
+     * Proposes {@code nodeNames} as the holders of the deleted jobs that have no recorded ones. Returns whether no such job is
+     * left; until then the caller repeats it.
+     */
+    public boolean tryRecordFormerHolders(List<String> nodeNames) {
+        if (nodeNames.isEmpty() || nodeNames.contains("")) {
+            throw new IllegalArgumentException("nodes=%s must name each storage node".formatted(nodeNames));
+        }
+        List<Integer> jobIds = context.state.listUnrecordedJobIds();
+        if (!jobIds.isEmpty()) {
+            context.log.proposeCommand(new Command("", 0, new Change.RecordFormerHolders(jobIds, nodeNames)).toBytes());
+        }
+        return jobIds.isEmpty();
     }
 
     public ErasureScope describeErasureScope(String jobName) {

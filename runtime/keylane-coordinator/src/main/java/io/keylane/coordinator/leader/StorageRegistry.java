@@ -41,6 +41,7 @@ final class StorageRegistry {
 
     private final class Node {
         final FailureDetector detector = new FailureDetector(context);
+        final StorageProcesses processes = new StorageProcesses(context);
         NodeEndpoint endpoint;
 
         @Nullable
@@ -119,6 +120,10 @@ final class StorageRegistry {
 
     void handleReport(StorageReport report) {
         Node node = getNode(report.endpoint());
+        if (node.report != null
+                && !node.processes.acceptReport(report, node.report, node.detector.getLastMessageNanos())) {
+            return;
+        }
         if (node.report == null || !node.endpoint.equals(report.endpoint())) {
             context.environment.getTransport().registerEndpoint(report.endpoint());
         }

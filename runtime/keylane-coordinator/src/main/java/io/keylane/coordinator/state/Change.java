@@ -24,6 +24,7 @@ public sealed interface Change {
                 || this instanceof FinishImport
                 || this instanceof RestoreJob
                 || this instanceof DecommissionNode
+                || this instanceof RecordFormerHolders
                 || this instanceof RegisterSavepoint
                 || this instanceof MergeClusterRecord;
     }
@@ -167,6 +168,9 @@ public sealed interface Change {
 
     /** Records a storage node's zone for later leaders. Its command names no job, and expects no revision. */
     record RecordZone(String nodeName, String zone) implements Change {}
+
+    /** States that only {@code nodeNames} have held the deleted {@code jobIds}. Its command names no job, and expects no revision. */
+    record RecordFormerHolders(List<Integer> jobIds, List<String> nodeNames) implements Change {}
 
     /** Changes the {@link SavepointRegistry}, whose revision its command expects. That command names no job. */
     record RegisterSavepoint(SavepointLocation location, boolean isRegistered) implements Change {}

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -134,6 +135,15 @@ public final class ClusterState {
                 && jobs.values().stream().noneMatch(job -> job.jobId() == jobId);
     }
 
+    /** Returns the deleted jobs whose storage nodes are unknown. */
+    public List<Integer> listUnrecordedJobIds() {
+        Set<Integer> recordedJobIds = Set.copyOf(storageMembership.recordedJobIds());
+        return IntStream.rangeClosed(1, jobIds.getHighest())
+                .filter(jobId -> isDeleted(jobId) && !recordedJobIds.contains(jobId))
+                .boxed()
+                .toList();
+    }
+
     /** Returns the last attempt of the deleted or replaced jobs of this name, or 0. */
     public int getRetiredAttempt(String jobName) {
         return retiredAttempts.getOrDefault(jobName, 0);
@@ -168,6 +178,9 @@ public final class ClusterState {
             return mergeRecord(merge.record());
         } else if (command.change() instanceof Change.RecordZone change) {
             return !change.zone().equals(zonesByNode.put(change.nodeName(), change.zone()));
+        } else if (command.change() instanceof Change.RecordFormerHolders change) {
+            storageMembership = storageMembership.addFormerHolders(change.jobIds(), change.nodeNames());
+            return true;
         } else if (command.change() instanceof Change.DecommissionNode change) {
             boolean isCurrent = command.expectedRevision() == storageMembership.revision();
             storageMembership = isCurrent ? storageMembership.applyChange(change) : storageMembership;
@@ -323,6 +336,7 @@ public final class ClusterState {
         histories.remove(jobName);
         if (job != null) {
             storageMembership = storageMembership.addFormerHolders(
+                    List.of(job.jobId()),
                     job.placement().nodes().stream().map(NodeEndpoint::name).toList());
         }
         if (job != null && !ImportNames.isImportName(jobName)) {

@@ -11,10 +11,15 @@ import java.util.TreeSet;
  * @param decommissionedNodes the storage nodes that must hold no shard, in name order
  * @param wipedNodes the decommissioned nodes whose disks hold no entry any more
  * @param formerHolders the nodes in the placement of a job that was deleted or replaced, or of a discarded import
+ * @param recordedJobIds the jobs whose nodes are in {@code formerHolders}. Release 0.2.0 and a lost log have recorded none.
  */
 public record StorageMembership(
-        long revision, List<String> decommissionedNodes, List<String> wipedNodes, List<String> formerHolders) {
-    static final StorageMembership INITIAL = new StorageMembership(0, List.of(), List.of(), List.of());
+        long revision,
+        List<String> decommissionedNodes,
+        List<String> wipedNodes,
+        List<String> formerHolders,
+        List<Integer> recordedJobIds) {
+    static final StorageMembership INITIAL = new StorageMembership(0, List.of(), List.of(), List.of(), List.of());
 
     public boolean isDecommissioned(String nodeName) {
         return decommissionedNodes.contains(nodeName);
@@ -32,20 +37,24 @@ public record StorageMembership(
                 revision + 1,
                 updateNames(decommissionedNodes, name, change.isDecommissioned()),
                 updateNames(wipedNodes, name, isWiped),
-                formerHolders);
+                formerHolders,
+                recordedJobIds);
     }
 
     /** Keeps the revision, which later commands of an earlier release's log expect. */
-    StorageMembership addFormerHolders(List<String> nodeNames) {
+    StorageMembership addFormerHolders(List<Integer> jobIds, List<String> nodeNames) {
+        SortedSet<Integer> allJobIds = new TreeSet<>(recordedJobIds);
+        allJobIds.addAll(jobIds);
         SortedSet<String> names = new TreeSet<>(formerHolders);
         names.addAll(nodeNames);
-        return new StorageMembership(revision, decommissionedNodes, wipedNodes, List.copyOf(names));
+        return new StorageMembership(
+                revision, decommissionedNodes, wipedNodes, List.copyOf(names), List.copyOf(allJobIds));
     }
 
     StorageMembership mergeMembership(StorageMembership other) {
         return other.revision > revision
-                ? other.addFormerHolders(formerHolders)
-                : addFormerHolders(other.formerHolders);
+                ? other.addFormerHolders(recordedJobIds, formerHolders)
+                : addFormerHolders(other.recordedJobIds, other.formerHolders);
     }
 
     private static List<String> updateNames(List<String> names, String name, boolean isIncluded) {

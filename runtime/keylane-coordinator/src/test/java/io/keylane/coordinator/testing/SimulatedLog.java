@@ -169,7 +169,8 @@ public final class SimulatedLog {
                                 && network.isReachable(second.getName(), first.getName())));
     }
 
-    private void commitEntry(byte[] entry) {
+    /** Commits {@code entry} at once, without a proposal. */
+    public void commitEntry(byte[] entry) {
         entries.add(entry);
         Command command = Command.fromBytes(entry);
         if (committedState.applyCommand(command)) {

@@ -81,7 +81,7 @@ public sealed interface ControlMessage extends Message {
     /** The leader has a report from a worker process whose registration it lacks. */
     record RegistrationRequest() implements ControlMessage {}
 
-    /** The worker cannot join, for example because its state formats differ from the stored ones. It exits. */
+    /** A worker or storage process cannot join, for example because another one has its name. It exits. */
     record RegistrationRefusal(long incarnation, String reason) implements ControlMessage {}
 
     /** Whether a worker process should get tasks. It only moves forward, in this order. */

@@ -1,6 +1,8 @@
 package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import io.keylane.transfer.edit.KeyArgument;
 import io.keylane.transfer.edit.StateEraser;
@@ -46,6 +48,14 @@ final class EraseCommand implements Callable<Integer> {
             description = "One that savepoint list omits, such as a copy; repeatable.")
     List<Path> savepoints = new ArrayList<>();
 
+    @Option(
+            names = "--storage-nodes",
+            paramLabel = "NAME",
+            split = ",",
+            description =
+                    "All that a deployment has had, if the command asks for them. The coordinators remember them.")
+    List<String> storageNodeNames = new ArrayList<>();
+
     @Parameters(index = "0", paramLabel = "OPERATOR", description = "The name of a keyed operator.")
     String operator;
 
@@ -62,9 +72,19 @@ final class EraseCommand implements Callable<Integer> {
             throw new StartupException("Expected at least one key, as KEY or in --keys-file");
         }
         JobGraph graph = target.loadJob(classPath.classPaths);
-        target.runOperation(
-                client -> new StateEraser(client, target.getJobName(), graph, Duration.ofSeconds(timeoutSeconds))
-                        .eraseKeys(operator, keys, savepoints, System.out::println));
+        List<String> nodeNames = new ArrayList<>(storageNodeNames);
+        LocalCluster cluster = target.findLocalCluster();
+        if (cluster != null) {
+            // A local cluster deletes the directory of each node that leaves it.
+            cluster.readManifest().findNodes(Role.STORAGE).forEach(node -> nodeNames.add(node.name()));
+        }
+        target.runOperation(client -> {
+            var eraser = new StateEraser(client, target.getJobName(), graph, Duration.ofSeconds(timeoutSeconds));
+            if (!nodeNames.isEmpty()) {
+                eraser.recordStorageNodes(nodeNames);
+            }
+            eraser.eraseKeys(operator, keys, savepoints, System.out::println);
+        });
         System.out.println("No storage node's files hold the erased entries any more, nor do the job's savepoints.");
         System.out.println(
                 "Earlier exports still do, and so do savepoints that neither 'savepoint list' nor --savepoint names.");

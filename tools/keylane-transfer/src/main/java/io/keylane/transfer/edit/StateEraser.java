@@ -1,6 +1,7 @@
 package io.keylane.transfer.edit;
 
 import io.keylane.admin.ClusterClient;
+import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.ErasureScope;
@@ -47,6 +48,14 @@ public final class StateEraser {
         this.jobName = jobName;
         this.graph = graph;
         this.purgeTimeout = purgeTimeout;
+    }
+
+    /** Stores that the cluster has had no storage nodes but {@code nodeNames}, if a deleted job's nodes are unknown. */
+    public void recordStorageNodes(List<String> nodeNames) {
+        if (!Polling.waitUntil(MIN_EDIT_TIMEOUT, () -> client.tryRecordFormerHolders(nodeNames))) {
+            throw new StartupException(
+                    "Nothing was erased: the coordinators did not store the storage nodes " + nodeNames);
+        }
     }
 
     /** Erases the keys from the job, its registered savepoints and {@code savepoints}. Fails afterwards if a key had no entry in any of them. */
@@ -120,6 +129,16 @@ public final class StateEraser {
                     ("the files of the decommissioned storage nodes %s. Start each and repeat 'keylane cluster decommission',"
                                     + " or destroy its data and repeat that with --data-destroyed")
                             .formatted(nodeNames));
+        }
+        if (!scope.unrecordedJobIds().isEmpty()) {
+            failures.add(
+                    ("storage nodes other than %s: an earlier release or a lost log did not record which nodes had the deleted or replaced jobIds=%s."
+                                    + " Repeat the command once with --storage-nodes, and name each node that the cluster has had and whose data still exists")
+                            .formatted(
+                                    scope.holders().stream()
+                                            .map(ErasureScope.Holder::name)
+                                            .toList(),
+                                    scope.unrecordedJobIds()));
         }
         scope.lostJobs().forEach(job -> failures.add("a job that the coordinators' log has lost: " + job));
         return failures;
