@@ -13,8 +13,8 @@
 
 **Rejected.** Sampling the answering partitions alone: a silent partition may only be unreachable, so its records could have any time within the outage.
 
-**Remaining.** In a backlog, a key that has moved between former partitions under a custom partitioner, or at an unknown former count. [The design](bug-eventtime-1-moved-keys.md#what-kafka-cannot-tell) has the two histories. In exchange, a record in an added partition's backlog that is up to 2 minutes ahead
-now delays that partition, which matters only for keys that leave it again beyond the look-ahead. A key in the look-ahead that proves a contradiction still advances its partition's first record.
+**Remaining.** In a backlog, a key that has moved between former partitions under a custom partitioner, back to its former partition, or at an unknown former count. [The design](bug-eventtime-1-moved-keys.md#what-kafka-cannot-tell) has the two histories. In exchange, a record in an added partition's backlog that is up to 2 minutes ahead
+now delays that partition, which matters only for keys that leave it again beyond the look-ahead.
 
 **Tests.** In `RecordMergerTest`: `keepsOrderOfKeyThatIsAheadOfDelayedRecords`, `readsPastProvablyFutureRecordThatWasWrittenDuringMerge`, and the expected failure `keepsOrderOfKeyAheadOfDelayedRecordsInBacklogOfOtherPartitioner`.
 

@@ -54,6 +54,8 @@ Two cases are ambiguous only within a bound, so they have a fix that was not bui
 **Tests.** `RecordMergerTest`, `AddedPartitionTest`, `MembershipTest.keepsFormerPartitionCountUntilReadersHavePassedAddition`, `ChainedOrderTest.keepsOrderOfOnlyReaderAcrossPartitions`.
 
 **Cost.** From an addition until the job has read 5.5 minutes beyond it, the source has the throughput of one task. A faster input lags, and the headline rate would lag by tens of minutes or more; that is an estimate.
+One run on four cores that other tests also used, with one broker, two workers of one task and default heaps: a backlog of 2 million records of 50 bytes in 1,000 partitions was read at 36,000 records/s
+with the merge, and at 243,000 without. At 5,000 records/s, an addition from 900 to 1,000 partitions caused no lag, failure or reversed key, and the partitions were spread again 5.5 minutes later.
 A new attempt in that time starts the 5.5 minutes again, and load is not rebalanced. An open transaction or an unreachable partition stops the whole source. There are two handovers instead of one.
 At all times, each worker's fetches wait for one small request to up to three brokers; that latency is not measured. `Source.setAlignment` and `ReaderAlignment` have changed.
 

@@ -24,7 +24,13 @@ final class MergeWindow {
 
     /** {@code sampleIndex} is that of the first sample of end offsets that covers the record. */
     record Entry(
-            ConsumerRecord<byte[], byte[]> record, @Nullable ByteBuffer key, long sampleIndex, Trust trust) {}
+            ConsumerRecord<byte[], byte[]> record, @Nullable ByteBuffer key, long sampleIndex, Trust trust) {
+        /** Returns whether a delay of a record with {@code earlierTimestamp} is the likelier cause of their order than this timestamp. */
+        boolean isTrusted(boolean hasOnlyDefaultPartitioners, long earlierTimestamp) {
+            return (trust == Trust.ALWAYS || (trust == Trust.IF_DEFAULT_PARTITIONER && hasOnlyDefaultPartitioners))
+                    && record.timestamp() - MAX_APPEND_DELAY_MILLIS <= earlierTimestamp;
+        }
+    }
 
     /** All records below this offset were added. */
     long nextOffset;
@@ -97,9 +103,12 @@ final class MergeWindow {
         if (!isFull() || timestamp <= getMedianTimestamp()) {
             return timestamp;
         }
-        boolean isTrusted = head.trust == Trust.ALWAYS
-                || (head.trust == Trust.IF_DEFAULT_PARTITIONER && hasOnlyDefaultPartitioners);
-        return isTrusted && timestamp - MAX_APPEND_DELAY_MILLIS <= medianTimestamp ? timestamp : medianTimestamp;
+        return head.isTrusted(hasOnlyDefaultPartitioners, medianTimestamp) ? timestamp : medianTimestamp;
+    }
+
+    /** Returns whether a record beyond the window may have been acknowledged before {@code timestamp}, if all clocks are correct. */
+    boolean mayHideEarlierRecord(long timestamp) {
+        return isFull() && entries.getLast().record.timestamp() <= timestamp;
     }
 
     /** The window must not be empty. */

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ final class RecordMerger {
 
     /** A timestamp that is this much later than the clock at its sample is wrong. */
     private static final long MAX_CLOCK_SKEW_MILLIS = 5000;
+
+    /** A leader's failover, with the producer's retries, delays a record by less than this. */
+    private static final long MAX_FAILOVER_MILLIS = 20_000;
 
     private record Sample(long[] endOffsets, long epochMillis) {}
 
@@ -276,26 +281,58 @@ final class RecordMerger {
         return Objects.requireNonNull(earliest);
     }
 
-    /** Follows the partitions that have an earlier record of a head's key, up to a head without one. */
+    /**
+     * Follows the partitions that have an earlier record of a head's key, up to a head without one. Records that were in flight together
+     * may have been appended against their timestamps, so where that path is in doubt, its earliest head is next: with correct clocks, no
+     * record of its key was acknowledged before it.
+     */
     private Entry getUnblockedHead(Entry candidate) {
-        Entry head = candidate;
-        for (int stepCount = 0; stepCount < windows.length; stepCount++) {
-            Entry predecessor = findPredecessor(head);
-            if (predecessor == null) {
-                return head;
+        Entry predecessor = findPredecessor(candidate);
+        if (predecessor == null) {
+            return candidate;
+        }
+        List<Entry> path = new ArrayList<>(List.of(candidate));
+        while (true) {
+            Entry head = getHead(predecessor);
+            int cycleIndex = path.indexOf(head);
+            if (cycleIndex >= 0) {
+                return breakCycle(path.subList(cycleIndex, path.size()));
             }
-            head = getHead(predecessor);
+            path.add(head);
+            predecessor = findPredecessor(head);
+            if (predecessor == null) {
+                return mayHaveHiddenPredecessor(head, candidate) ? selectEarliest(path) : head;
+            }
         }
-        // A cycle: some timestamp contradicts the offsets. The largest difference is the likeliest error.
-        List<Entry> cycle = new ArrayList<>();
-        for (; !cycle.contains(head); head = getHead(Objects.requireNonNull(findPredecessor(head)))) {
-            cycle.add(head);
-        }
+    }
+
+    private boolean mayHaveHiddenPredecessor(Entry head, Entry candidate) {
+        return head.isTrusted(hasOnlyDefaultPartitioners, candidate.record().timestamp())
+                && IntStream.range(0, windows.length)
+                        .anyMatch(partition -> partition != head.record().partition()
+                                && windows[partition].mayHideEarlierRecord(
+                                        head.record().timestamp()));
+    }
+
+    /** Some timestamp of {@code cycle} contradicts the offsets. A large difference to an untrusted head's predecessor shows which. */
+    private Entry breakCycle(List<Entry> cycle) {
+        ToLongFunction<Entry> getPredecessorTimestamp =
+                head -> Objects.requireNonNull(findPredecessor(head)).record().timestamp();
+        ToLongFunction<Entry> getLeadMillis =
+                head -> head.record().timestamp() - getPredecessorTimestamp.applyAsLong(head);
         return cycle.stream()
-                .max(Comparator.comparingLong(entry -> entry.record().timestamp()
-                        - Objects.requireNonNull(findPredecessor(entry))
-                                .record()
-                                .timestamp()))
+                .filter(head -> getLeadMillis.applyAsLong(head) > MAX_FAILOVER_MILLIS
+                        && !head.isTrusted(hasOnlyDefaultPartitioners, getPredecessorTimestamp.applyAsLong(head)))
+                .max(Comparator.comparingLong(getLeadMillis))
+                .orElseGet(() -> selectEarliest(cycle));
+    }
+
+    /** Samples override timestamps. */
+    private static Entry selectEarliest(List<Entry> heads) {
+        long maxSampleIndex = heads.stream().mapToLong(Entry::sampleIndex).min().orElseThrow() + 1;
+        return heads.stream()
+                .filter(head -> head.sampleIndex() <= maxSampleIndex)
+                .min(Comparator.comparingLong(head -> head.record().timestamp()))
                 .orElseThrow();
     }
 
@@ -303,17 +340,22 @@ final class RecordMerger {
         return Objects.requireNonNull(windows[entry.record().partition()].peekEntry());
     }
 
-    /** Returns a record of the same key in another partition that precedes {@code head}, or null. */
+    /** Returns a record of the same key that precedes {@code head}, from the other partition with the earliest head, or null. */
     private @Nullable Entry findPredecessor(Entry head) {
+        Entry predecessor = null;
         if (head.key() != null) {
             for (ArrayDeque<Entry> queue : Objects.requireNonNull(entriesByKey.get(head.key()))) {
                 Entry other = queue.getFirst();
-                if (other.record().partition() != head.record().partition() && isEarlier(other, head)) {
-                    return other;
+                if (other.record().partition() != head.record().partition()
+                        && isEarlier(other, head)
+                        && (predecessor == null
+                                || getHead(other).record().timestamp()
+                                        < getHead(predecessor).record().timestamp())) {
+                    predecessor = other;
                 }
             }
         }
-        return null;
+        return predecessor;
     }
 
     /** Compares two records of one key. Without other evidence, a producer has moved the key to its present partition. */

@@ -86,6 +86,37 @@ class RecordMergerTest {
         assertKeyOrder();
     }
 
+    /** All timestamps are correct, but merchants' records wait in their producers' buffers. No sample completes meanwhile. */
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void keepsOrderOfAcknowledgedKeysAmongConcurrentWritesOfOtherKeys(long seed) {
+        var random = new Random(seed);
+        int maxDelayMillis = 1 + random.nextInt(1000);
+        takeSample();
+        for (int step = 1000; step < 3000; step++) {
+            int partition = random.nextInt(PARTITION_COUNT);
+            if (random.nextBoolean()) {
+                appendRecord(partition, "merchant-" + random.nextInt(10), step - random.nextInt(maxDelayMillis));
+            } else {
+                appendRecord(partition, "card-" + random.nextInt(100), step);
+            }
+        }
+        drainLogs();
+
+        assertKeyOrder("card-");
+    }
+
+    @Test
+    void keepsOrderOfAcknowledgedKeyInBacklogCycleWithConcurrentKey() {
+        appendRecord(1, "merchant", 1003);
+        appendRecord(1, "card", 1000);
+        appendRecord(0, "card", 1100);
+        appendRecord(0, "merchant", 1002);
+        drainLogs();
+
+        assertKeyOrder("card");
+    }
+
     @Test
     void waitsForRecordsBelowEndOffsetOfNextSample() {
         appendRecord(0, "card", 1);
@@ -392,12 +423,18 @@ class RecordMergerTest {
     }
 
     private void assertKeyOrder() {
+        assertKeyOrder("");
+    }
+
+    private void assertKeyOrder(String keyPrefix) {
         assertThat(polled).hasSize(writtenCount);
         Map<String, Integer> lastIndexes = new HashMap<>();
         for (var record : polled) {
             String key = new String(record.key(), UTF_8);
-            assertThat(getIndex(record)).as(key).isGreaterThan(lastIndexes.getOrDefault(key, -1));
-            lastIndexes.put(key, getIndex(record));
+            if (key.startsWith(keyPrefix)) {
+                assertThat(getIndex(record)).as(key).isGreaterThan(lastIndexes.getOrDefault(key, -1));
+                lastIndexes.put(key, getIndex(record));
+            }
         }
     }
 
