@@ -60,7 +60,7 @@ public final class StorageRole implements NodeRole {
     public static final Setting<Long> REPAIR_RATE = new Setting<>(
             "storage.repair-rate",
             "128MiB",
-            "Bytes per second that repairs and moves copy to this node, and from it. A shard without a quorum has no limit.",
+            "Bytes per second that repairs and moves copy to this node, and from it. A shard without a quorum has no limit while checkpoints have stopped. A savepoint has this rate separately.",
             SettingParsers.createByteSizeParser("1MiB", "64GiB"));
 
     public static final Setting<Long> SCRUB_RATE = new Setting<>(

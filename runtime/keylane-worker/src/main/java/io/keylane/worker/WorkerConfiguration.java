@@ -99,7 +99,7 @@ public final class WorkerConfiguration {
     public static final Setting<Integer> TIMER_RATE = new Setting<>(
             "worker.timer-rate",
             Integer.toString(DEFAULT_LIMITS.timersPerSecond()),
-            "The timers per second and task of a burst that is too large to end within a second, beyond those that are being set. Smaller bursts fire at up to 6 times this rate, and all at 64 times while the sources have a backlog.",
+            "The timers per second and task of a burst that is too large to end within 700 ms, beyond those that are being set. Smaller bursts fire at up to 6 times this rate, and all at 64 times while the sources have a backlog.",
             SettingParsers.createIntParser(1, Integer.MAX_VALUE));
     public static final Setting<Integer> MAX_READS_IN_FLIGHT = new Setting<>(
             "worker.max-reads-in-flight",

@@ -7,7 +7,7 @@ package io.keylane.engine.task;
  * @param pendingRecordBytes records that have arrived and not finished
  * @param epochBytes the writes and output of one epoch, above which the task pauses and requests a checkpoint
  * @param outputCreditBytes chunk bytes that the exchange has not yet granted back
- * @param timersPerSecond the rate of a burst of timers that is too large to end within a second
+ * @param timersPerSecond the rate of a burst of timers that is too large to end within 700 ms
  * @param batchDelayNanos the shortest time between two reads of sources that had run empty
  * @param prefetchWindowNanos the longest time for which input is batched while its reads are in flight
  * @param drainTimeNanos the time in which the unfinished records should finish, apart from the latency of storage
