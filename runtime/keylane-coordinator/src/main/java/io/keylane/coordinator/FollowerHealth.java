@@ -1,6 +1,7 @@
 package io.keylane.coordinator;
 
 import io.keylane.coordinator.admin.CoordinatorStatus;
+import io.keylane.protocol.message.HealthMessage.FollowerReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ final class FollowerHealth {
     private static final int TIMEOUT_TICKS = 20;
 
     /** {@code cutTicksByNode} has the tick since which only the leader has reached each node. */
-    private record Follower(long reportTick, Map<String, Long> cutTicksByNode) {}
+    private record Follower(long reportTick, boolean isDiskStalled, Map<String, Long> cutTicksByNode) {}
 
     private final Map<String, Follower> followers = new HashMap<>();
     private long resetTick;
@@ -23,14 +24,14 @@ final class FollowerHealth {
         resetTick = tick;
     }
 
-    void handleReport(String name, List<String> followerNodes, List<String> leaderNodes, long tick) {
+    void handleReport(String name, FollowerReport report, List<String> leaderNodes, long tick) {
         Map<String, Long> previousTicks = getFollower(name).cutTicksByNode();
-        Set<String> reachedNodes = Set.copyOf(followerNodes);
+        Set<String> reachedNodes = Set.copyOf(report.reachableNodes());
         Map<String, Long> cutTicksByNode = new TreeMap<>();
         leaderNodes.stream()
                 .filter(node -> !reachedNodes.contains(node))
                 .forEach(node -> cutTicksByNode.put(node, previousTicks.getOrDefault(node, tick)));
-        followers.put(name, new Follower(tick, cutTicksByNode));
+        followers.put(name, new Follower(tick, report.isDiskStalled(), cutTicksByNode));
     }
 
     CoordinatorStatus describeFollower(String name, long tick) {
@@ -40,6 +41,7 @@ final class FollowerHealth {
                 name,
                 isAlive && followers.containsKey(name),
                 isAlive && !followers.containsKey(name),
+                isAlive && follower.isDiskStalled(),
                 follower.cutTicksByNode().entrySet().stream()
                         .filter(cut -> isAlive && follower.reportTick() - cut.getValue() > TIMEOUT_TICKS)
                         .map(Map.Entry::getKey)
@@ -47,6 +49,6 @@ final class FollowerHealth {
     }
 
     private Follower getFollower(String name) {
-        return followers.getOrDefault(name, new Follower(resetTick, Map.of()));
+        return followers.getOrDefault(name, new Follower(resetTick, false, Map.of()));
     }
 }

@@ -83,11 +83,12 @@ final class LeadershipMonitor {
         if (message instanceof WorkerReport || message instanceof StorageReport) {
             lastMessageTicks.put(senderName, tick);
         } else if (message instanceof FollowerReport report) {
-            followers.put(senderName, new Follower(report.reachableNodeCount(), tick));
+            // A follower with a stalled disk must not get the leadership.
+            followers.put(senderName, new Follower(report.isDiskStalled() ? 0 : report.reachableNodeCount(), tick));
             List<String> expectedNodes = listNodesAndFollowers().stream()
                     .filter(name -> !name.equals(senderName))
                     .toList();
-            followerHealth.handleReport(senderName, report.reachableNodes(), expectedNodes, tick);
+            followerHealth.handleReport(senderName, report, expectedNodes, tick);
         } else if (message instanceof HealthReport report) {
             if (report.unreachableNodes().contains(environment.getEndpoint().name())) {
                 oneWayWorkers.add(senderName);
@@ -101,7 +102,7 @@ final class LeadershipMonitor {
     List<CoordinatorStatus> listCoordinators() {
         return Stream.concat(
                         Stream.of(
-                                new CoordinatorStatus(environment.getEndpoint().name(), true, false, List.of())),
+                                new CoordinatorStatus(environment.getEndpoint().name(), true, false, false, List.of())),
                         log.getPeerNames().stream().map(name -> followerHealth.describeFollower(name, tick)))
                 .sorted(Comparator.comparing(CoordinatorStatus::name))
                 .toList();
@@ -135,7 +136,7 @@ final class LeadershipMonitor {
             confirmedTickCount = 0;
             followerHealth.resetTimeouts(tick);
             retryDelayTicks = tick - retryTick > RETRY_RESET_TICKS ? FIRST_RETRY_TICKS : retryDelayTicks;
-            var report = new FollowerReport(reachableNodeCount, listNodesAndFollowers());
+            var report = new FollowerReport(reachableNodeCount, listNodesAndFollowers(), log.isDiskStalled());
             log.getPeerNames().forEach(name -> environment.getTransport().sendMessage(name, report));
         }
         scheduleTick();

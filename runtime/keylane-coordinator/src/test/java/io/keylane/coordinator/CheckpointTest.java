@@ -85,6 +85,20 @@ final class CheckpointTest {
     }
 
     @Test
+    void slowsCheckpointsWhileOutputStaysUnpublished() {
+        workers.forEach(worker -> worker.isPublishing = false);
+        long startEpoch = cluster.getJob().getCompleted().epoch();
+        cluster.runForMillis(1_000_000);
+        long blockedEpoch = cluster.getJob().getCompleted().epoch();
+        assertThat(blockedEpoch - startEpoch).isBetween(4096L, 4200L);
+
+        workers.forEach(worker -> worker.isPublishing = true);
+        cluster.runForMillis(2000);
+
+        assertThat(cluster.getJob().getCompleted().epoch()).isGreaterThan(blockedEpoch + 10);
+    }
+
+    @Test
     void completesNothingBeforeTakeover() {
         workers.forEach(worker -> worker.isPublishing = false);
         cluster.runForMillis(1000);

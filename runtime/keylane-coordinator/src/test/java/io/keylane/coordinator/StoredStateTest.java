@@ -133,7 +133,7 @@ final class StoredStateTest {
 
     /** Sends the requests of an import that replaces the job. With {@code checked}, they ask for its last commit. */
     private void runImport(int attempt, CheckpointId checked, long durationMillis) {
-        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of());
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of(), 0);
         var request = new EditRequest(
                 "job", 1, plan, attempt == 0 ? 0 : 2, attempt, null, checked == null ? null : new long[4], checked);
         for (long millis = 0; millis < durationMillis; millis += 100) {
@@ -146,7 +146,7 @@ final class StoredStateTest {
     void startsNoJobOnEmptyStateWhileItsImportIsUnfinished() {
         Transport tool = cluster.simulation.startNode("tool").getTransport();
         tool.setHandler((senderName, message) -> {});
-        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of());
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of(), 0);
         tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null, null));
         cluster.runForMillis(100);
         ScriptedWorker worker = cluster.startWorker("worker-2");
@@ -161,6 +161,34 @@ final class StoredStateTest {
     }
 
     @Test
+    void keepsWorkersWaitingWhenImportReplacesUnfinishedOne() {
+        String importName = ImportNames.toImportName("imported");
+        sendImportRequests(1, 0);
+        int firstJobId = cluster.log.getCommittedState().findJob(importName).jobId();
+        ScriptedWorker worker = cluster.startWorker("worker-2");
+        worker.jobName = "imported";
+        cluster.runForMillis(30_000);
+
+        sendImportRequests(2, firstJobId);
+        cluster.runForMillis(30_000);
+
+        assertThat(cluster.log.getCommittedState().isDeleted(firstJobId)).isTrue();
+        assertThat(cluster.log.getCommittedState().findJob(importName).instanceId())
+                .isEqualTo("instance-2");
+        assertThat(worker.assignment).isNull();
+    }
+
+    private void sendImportRequests(long editorId, int discardedJobId) {
+        var plan = new ImportPlan(
+                "instance-" + editorId, 4, List.of(), StateCatalog.EMPTY, false, null, Map.of(), discardedJobId);
+        for (int requestCount = 0; requestCount < 10; requestCount++) {
+            cluster.getLeader()
+                    .handleMessage("tool", new EditRequest("imported", editorId, plan, 0, 0, null, null, null));
+            cluster.runForMillis(100);
+        }
+    }
+
+    @Test
     void placesNoImportOnNodeThatFailedJustBefore() {
         var unused =
                 new ScriptedStorageNode(cluster.simulation.startNode("storage-3"), ScriptedCluster.COORDINATOR_NAMES);
@@ -169,7 +197,7 @@ final class StoredStateTest {
         cluster.runForMillis(10);
         Transport tool = cluster.simulation.startNode("tool").getTransport();
         tool.setHandler((senderName, message) -> {});
-        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of());
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of(), 0);
 
         for (int requestCount = 0; requestCount < 30; requestCount++) {
             tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null, null));

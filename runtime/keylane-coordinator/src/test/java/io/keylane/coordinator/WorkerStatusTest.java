@@ -10,6 +10,7 @@ import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
+import io.keylane.protocol.message.HealthMessage.FollowerReport;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import io.keylane.protocol.message.Message;
@@ -113,6 +114,20 @@ final class WorkerStatusTest {
         cluster.runForMillis(500);
 
         assertThat(cluster.getStatus().reason()).startsWith("Worker 'worker-0' has restarted");
+    }
+
+    @Test
+    void namesFollowerWithStalledDisk() {
+        String followerName = ScriptedCluster.COORDINATOR_NAMES.stream()
+                .filter(name -> !name.equals(cluster.log.getLeaderName()))
+                .findFirst()
+                .orElseThrow();
+
+        cluster.getCoordinator(cluster.log.getLeaderName())
+                .handleMessage(followerName, new FollowerReport(5, List.of(), true));
+
+        assertThat(cluster.getStatus().diagnosis())
+                .startsWith("Degraded: coordinator '%s' has a stalled disk".formatted(followerName));
     }
 
     private List<Finding.Cause> listCauses() {

@@ -6,8 +6,11 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.edit.StateEditor;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.Role;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.format.Compression;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
@@ -61,6 +64,25 @@ class StoredStateIT extends AccountClusterFixture {
                 .contains("{\"owner\":null,\"count\":40}");
 
         eraseKey();
+        failImportOfMissingJob(exported.get(0));
+    }
+
+    private void failImportOfMissingJob(String header) throws IOException {
+        for (LocalNode worker : cluster.readManifest().findNodes(Role.WORKER)) {
+            Keylane.sendSignal("KILL", worker.pid());
+        }
+        var client = cluster.createClient(AccountJob.NAME);
+        Keylane.waitUntil("the workers are dead", () -> client.getStatus().workers().stream()
+                .noneMatch(WorkerStatus::isPossiblyAlive));
+        client.deleteJob();
+        startUnfinishedImport();
+        Path file = Files.writeString(directory.resolveSibling("malformed.jsonl"), header + "\n{\"operator\"\n");
+
+        var result = runCommand("state import", file);
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.errors()).contains("The job waits for a corrected import");
+        assertThat(client.describeCluster().jobs()).singleElement().matches(job -> job.hasUnfinishedImport());
     }
 
     private void importFiles(List<String> exported) throws IOException {
@@ -130,7 +152,7 @@ class StoredStateIT extends AccountClusterFixture {
 
     private void startUnfinishedImport() throws IOException {
         var access = cluster.createClient(null).getAccess();
-        var plan = new ImportPlan("unfinished", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of());
+        var plan = new ImportPlan("unfinished", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of(), 0);
         try (var session = new ToolSession(access)) {
             var editor = new StateEditor(
                     session.getEnvironment(), access.coordinators(), AccountJob.NAME, plan, ClientSettings.DEFAULT);

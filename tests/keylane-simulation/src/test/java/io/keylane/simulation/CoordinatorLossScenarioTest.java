@@ -1,10 +1,12 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.message.BackupMessage;
+import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
@@ -85,6 +87,40 @@ final class CoordinatorLossScenarioTest {
 
         network.removeInterceptor(slowHolder);
         assertJobContinues();
+    }
+
+    @Test
+    void completesNoCheckpointBeforeHoldersOfBackupHaveReported() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor((sender, receiver, message) -> message instanceof StorageReport ? null : message);
+        cluster.loseCoordinatorEntries(0);
+        var completed = cluster.getJobRecord().getCompleted();
+
+        cluster.startCoordinators();
+        appendRecords();
+
+        assertThat(cluster.getJobRecord().getCompleted()).isEqualTo(completed);
+    }
+
+    /** Expected to fail: a commit is confirmed when two coordinators have it, before any backup is synced. */
+    @Test
+    void failsToContinueAfterLossOfBothCopiesOfCommitWithoutBackup() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        Interceptor lostBackups = (sender, receiver, message) -> message instanceof BackupMessage ? null : message;
+        cluster.simulation.getNetwork().addInterceptor(lostBackups);
+        appendRecords();
+        cluster.loseCoordinatorEntries(10);
+        cluster.simulation.getNetwork().removeInterceptor(lostBackups);
+
+        cluster.startCoordinators();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getJobRecord().lifecycle().failure().message()).contains("lost committed log entries");
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertJobContinues);
     }
 
     @Test

@@ -52,6 +52,48 @@ final class LostJobScenarioTest {
     }
 
     @Test
+    void dropsImportWhoseEndAndLaterReplacementLogHasLost() {
+        startWorkerAndCommit();
+        int[] survivingEntryCount = {0};
+        cluster.simulation.schedule(0, () -> recordEntryCountDuringImport(survivingEntryCount));
+        replaceJob(cluster.getJobRecord(), "first");
+        appendRecords();
+        replaceJob(cluster.getJobRecord(), "second");
+        appendRecords();
+
+        cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount[0]);
+        assertThat(cluster.getClusterState().findJob("custom (import)")).isNotNull();
+        cluster.startCoordinators();
+        runFor(5);
+
+        assertThat(cluster.getClusterState().findJob("custom (import)")).isNull();
+        assertThat(cluster.getJobRecord().jobId()).isEqualTo(3);
+    }
+
+    private void recordEntryCountDuringImport(int[] entryCount) {
+        if (cluster.getClusterState().findJob("custom (import)") == null) {
+            cluster.simulation.schedule(100_000, () -> recordEntryCountDuringImport(entryCount));
+        } else {
+            entryCount[0] = cluster.getCoordinatorEntryCount();
+        }
+    }
+
+    @Test
+    void reportsUnknownShardsUntilLostJobIsRestored() {
+        startWorkerAndCommit();
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        cluster.simulation.findRunningNode("storage-2").crash();
+        cluster.startCoordinators();
+
+        runFor(10);
+        assertThat(cluster.getLeader().describeCluster().storageNodes()).allMatch(node -> node.shardCount() == 0);
+        assertThat(cluster.getLeader().describeCluster().mayHaveUnknownShards()).isTrue();
+
+        runFor(30);
+        assertThat(cluster.getLeader().describeCluster().mayHaveUnknownShards()).isFalse();
+    }
+
+    @Test
     void replacesLostJobByImportBeforeAnyWorkerStarts() {
         startWorkerAndCommit();
         JobRecord lostJob = cluster.getJobRecord();
@@ -258,9 +300,18 @@ final class LostJobScenarioTest {
 
     /** Imports empty state with the catalog and the source positions of {@code job}. */
     private void replaceJob(JobRecord job) {
-        var plan = new ImportPlan("imported", 4, job.recoveryPoint().positions(), job.catalog(), true, null, Map.of());
+        replaceJob(job, "imported");
+    }
+
+    private void replaceJob(JobRecord job, String instanceId) {
+        var plan =
+                new ImportPlan(instanceId, 4, job.recoveryPoint().positions(), job.catalog(), true, null, Map.of(), 0);
         var editor = new StateEditor(
-                cluster.simulation.startNode("tool"), CustomJobCluster.COORDINATORS, "custom", plan, WORKER.client());
+                cluster.simulation.startNode("tool-" + instanceId),
+                CustomJobCluster.COORDINATORS,
+                "custom",
+                plan,
+                WORKER.client());
         cluster.destination.clearProgress();
         long[] watermarks = new long[4];
         Arrays.fill(watermarks, Long.MIN_VALUE);

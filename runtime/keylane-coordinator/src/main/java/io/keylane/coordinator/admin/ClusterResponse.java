@@ -10,13 +10,15 @@ import java.util.Optional;
  * @param movingShardCount the shards that are being copied now
  * @param isBalanced whether all replicas are current, and no shard moves or is about to
  * @param waitReason what keeps moves from finishing; empty if nothing does
+ * @param mayHaveUnknownShards whether the shard counts may be too low, because the log may have lost entries
  */
 public record ClusterResponse(
         List<JobSummary> jobs,
         List<NodeSummary> storageNodes,
         int movingShardCount,
         boolean isBalanced,
-        String waitReason) {
+        String waitReason,
+        boolean mayHaveUnknownShards) {
     public record JobSummary(
             String name, JobState jobState, int workerCount, int taskCount, boolean hasUnfinishedImport) {
         public static JobSummary fromStatus(StatusResponse status, boolean hasUnfinishedImport) {

@@ -40,6 +40,12 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class CheckpointTracker {
+    /**
+     * Storage nodes index each unpublished epoch on their heap. Beyond this count, each further one lengthens the interval by
+     * a second, so a year adds about 8,000.
+     */
+    private static final int MAX_UNPUBLISHED_COUNT = 4096;
+
     private record Trigger(long loopNanos, long observedNanos, long epochMillis) {}
 
     /** Memory pressure shortens the interval to this fraction while checkpoints are in progress. */
@@ -130,6 +136,10 @@ final class CheckpointTracker {
         long intervalNanos = regularIntervalNanos;
         if (isUrgent || workers.stream().anyMatch(worker -> worker.checkpointRequestEpoch == triggeredEpoch)) {
             intervalNanos = inProgressCount == 0 ? 0 : intervalNanos / EARLY_TRIGGER_DIVISOR;
+        }
+        long excessCount = triggeredEpoch - getPublishedEpoch(job) - MAX_UNPUBLISHED_COUNT;
+        if (!isUrgent && excessCount > 0) {
+            intervalNanos = Math.max(intervalNanos, TimeUnit.SECONDS.toNanos(excessCount));
         }
         if (!isStopping && loop.getNanos() - lastTriggerNanos < intervalNanos) {
             return false;

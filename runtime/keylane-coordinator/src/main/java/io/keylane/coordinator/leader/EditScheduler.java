@@ -178,7 +178,11 @@ final class EditScheduler {
             return null;
         }
         EditRequest request = current.request;
-        if (!isHoldingAttempt(job)) {
+        ImportPlan plan = request.importPlan();
+        if (plan != null && plan.discardedJobId() == job.jobId()) {
+            CreateJob creation = planCreation();
+            return creation == null ? null : new Change.ReplaceImport(creation);
+        } else if (!isHoldingAttempt(job)) {
             boolean canStart = request.attempt() == 0
                     && job.recoveryPoint()
                             .listPendingOutputEpochs(tracker.getPublishedEpoch(job))
@@ -200,7 +204,6 @@ final class EditScheduler {
                     staged.progress(),
                     staged.maxWatermark());
         }
-        ImportPlan plan = request.importPlan();
         long[] watermarks = request.finalWatermarks();
         if (plan == null || watermarks == null) {
             return null;

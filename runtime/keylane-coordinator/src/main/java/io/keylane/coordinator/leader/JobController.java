@@ -286,6 +286,8 @@ final class JobController {
             return null;
         }
         CheckpointTracker checkpoints = getTracker(job);
+        // A step that the log takes before the holders of the backup have reported could diverge from lost ones.
+        boolean mayAdvance = storage.hasHeardBackupHolders(job.placement());
         return Stream.<Supplier<@Nullable Change>>of(
                         () -> planLogLoss(job, checkpoints),
                         () -> scheduler.planFailure(job, checkpoints),
@@ -297,9 +299,9 @@ final class JobController {
                                         || (job.lifecycle().isStoppedForImport() && isImportRequested.getAsBoolean())
                                 ? null
                                 : scheduler.planAttempt(job, checkpoints, isStopRequested()),
-                        () -> placements.planPlacement(job),
+                        () -> mayAdvance ? placements.planPlacement(job) : null,
                         () -> pins.planChange(job),
-                        () -> job.lifecycle().isActive() && !edits.hasEditor()
+                        () -> mayAdvance && job.lifecycle().isActive() && !edits.hasEditor()
                                 ? planCheckpoint(job, checkpoints)
                                 : null,
                         () -> scheduler.planLossRecord(job))

@@ -142,7 +142,9 @@ public final class Leader implements MessageHandler {
         } else if (command.change() instanceof DecommissionNode) {
             storageAdmin.update();
             return;
-        } else if (command.change() instanceof Change.DeleteJob || command.change() instanceof Change.FinishImport) {
+        } else if (command.change() instanceof Change.DeleteJob
+                || command.change() instanceof Change.ReplaceImport
+                || command.change() instanceof Change.FinishImport) {
             dropController(command.jobName());
             if (command.change() instanceof Change.FinishImport) {
                 // The workers register again, and are admitted against the new state.

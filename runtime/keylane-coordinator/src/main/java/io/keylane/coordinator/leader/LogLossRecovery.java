@@ -97,6 +97,16 @@ final class LogLossRecovery {
                 || isAwaitingJobBackup();
     }
 
+    /** Returns whether a storage node may hold shards that the log's placements lack. */
+    boolean mayHaveUnknownShards() {
+        return isPending()
+                || !clusterBackups.isRecordCurrent()
+                || storage.listLiveReports().stream()
+                        .flatMapToInt(StorageRegistry::listJobIds)
+                        .anyMatch(this::isLost)
+                || context.state.getJobs().stream().anyMatch(job -> storage.findNodeAhead(job) != null);
+    }
+
     /** Describes a lost job that has replaced {@code job}, or returns null. */
     @Nullable
     String findSuccessor(JobRecord job) {

@@ -76,6 +76,7 @@ final class StorageAdmin {
                 records.stream().mapToInt(job -> job.placement().moves().size()).sum();
         List<String> degradedNodes =
                 records.stream().flatMap(this::findDegradedNodes).distinct().toList();
+        boolean mayHaveUnknownShards = storage.recovery.mayHaveUnknownShards();
         boolean isBalanced = movingShardCount == 0
                 && degradedNodes.isEmpty()
                 && views.stream().noneMatch(node -> node.health() == StorageNodeView.Health.UNKNOWN)
@@ -83,7 +84,12 @@ final class StorageAdmin {
                 && records.stream()
                         .allMatch(job -> PlacementScheduler.findNextPlacement(context, storage, job) == null);
         return new ClusterResponse(
-                jobs, nodes, movingShardCount, isBalanced, isBalanced ? "" : describeWait(jobs, views, degradedNodes));
+                jobs,
+                nodes,
+                movingShardCount,
+                isBalanced,
+                isBalanced ? "" : describeWait(jobs, views, degradedNodes),
+                mayHaveUnknownShards);
     }
 
     /** Returns the nodes with an unavailable or lagging replica. Its shard is rebalanced only after the repair. */

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The storage nodes that the leader knows from reports or placements, and the directives to them. */
@@ -268,14 +269,22 @@ final class StorageRegistry {
      * these nodes, so {@link #findNodeAhead} is then meaningful.
      */
     boolean hasQuorumReported(Placement placement) {
-        return IntStream.range(0, Placement.REPLICA_COUNT)
-                        .mapToObj(index -> findReport(placement
-                                .nodes()
-                                .get(placement.getReplica(0, index))
-                                .name()))
-                        .filter(report -> report != null && report.diskFailure().isEmpty())
+        return listHolderReports(placement)
+                        .filter(report -> report.diskFailure().isEmpty())
                         .count()
                 >= Placement.WRITE_QUORUM;
+    }
+
+    /** Like {@link #hasQuorumReported}, but it stays true if their disks fail. */
+    boolean hasHeardBackupHolders(Placement placement) {
+        return listHolderReports(placement).count() >= Placement.WRITE_QUORUM;
+    }
+
+    private Stream<StorageReport> listHolderReports(Placement placement) {
+        return IntStream.range(0, Placement.REPLICA_COUNT)
+                .mapToObj(index -> findReport(
+                        placement.nodes().get(placement.getReplica(0, index)).name()))
+                .filter(Objects::nonNull);
     }
 
     /** Describes a node that has seen a commit that {@code job} lacks, or returns null. */

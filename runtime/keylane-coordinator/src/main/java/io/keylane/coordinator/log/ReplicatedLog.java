@@ -31,6 +31,11 @@ public interface ReplicatedLog {
     /** Proposes {@code command} without blocking. It may be lost, or committed after later proposals. */
     void proposeCommand(byte[] command);
 
+    /** Returns whether a sync that has not returned keeps this coordinator from leading or from acknowledging entries. */
+    default boolean isDiskStalled() {
+        return false;
+    }
+
     /** Returns the other coordinators. */
     default List<String> getPeerNames() {
         return List.of();

@@ -44,6 +44,9 @@ record NodeDiagnosis(
             if (!coordinator.isAlive() && !coordinator.isUnknown()) {
                 findings.add(Cause.COORDINATOR_DOWN.createFinding(
                         List.of(coordinator.name()), "coordinator '%s' is unreachable", coordinator.name()));
+            } else if (coordinator.isDiskStalled()) {
+                findings.add(Cause.COORDINATOR_DOWN.createFinding(
+                        List.of(coordinator.name()), "coordinator '%s' has a stalled disk", coordinator.name()));
             }
             addBrokenLinks("coordinator", coordinator.name(), coordinator.unreachableNodes(), findings);
         }

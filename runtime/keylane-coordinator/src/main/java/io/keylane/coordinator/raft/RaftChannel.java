@@ -54,6 +54,9 @@ final class RaftChannel implements AutoCloseable {
     private static final long CALL_TIMEOUT_MILLIS = 5000;
     private static final int MAX_QUEUED_REQUEST_COUNT = 64;
 
+    private volatile long serviceStartNanos;
+    private volatile boolean isServing;
+
     private final Transport transport;
     /** Starts at random, so that no reply to an earlier process matches a call of this one. */
     private final AtomicLong nextCallId;
@@ -168,11 +171,20 @@ final class RaftChannel implements AutoCloseable {
     private byte @Nullable [] callService(String peerName, RaftMessage request) {
         Service currentService = service;
         CallType type = CallType.values()[request.type()];
+        serviceStartNanos = System.nanoTime();
+        isServing = true;
         try {
             return currentService == null ? null : currentService.serveCall(type, request.payload());
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot serve {} from '{}': {}", type, peerName, e.toString());
             return null;
+        } finally {
+            isServing = false;
         }
+    }
+
+    /** Returns whether the call that is being served has outlasted its caller's timeout. All others wait behind it. */
+    boolean isServiceBlocked() {
+        return isServing && System.nanoTime() - serviceStartNanos > TimeUnit.MILLISECONDS.toNanos(CALL_TIMEOUT_MILLIS);
     }
 }

@@ -193,9 +193,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         return environment.getMainLoop().getNanos() - lastMessageNanos < ReportSender.CONTACT_TIMEOUT_NANOS;
     }
 
-    /** Returns whether this coordinator has given up its leadership for a sync that has not returned. */
+    @Override
     public boolean isDiskStalled() {
-        return diskStall.isStalled();
+        return diskStall.isStalled() || channel.isServiceBlocked();
     }
 
     /** Returns the peers whose terms this coordinator still needs before it may catch up. */

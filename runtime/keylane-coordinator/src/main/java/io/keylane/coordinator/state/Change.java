@@ -22,6 +22,7 @@ public sealed interface Change {
         return this instanceof CreateJob
                 || this instanceof DeleteJob
                 || this instanceof FinishImport
+                || this instanceof ReplaceImport
                 || this instanceof RestoreJob
                 || this instanceof DecommissionNode
                 || this instanceof RecordFormerHolders
@@ -149,6 +150,9 @@ public sealed interface Change {
     record SkipRecord(SkippedRecord record) implements Change {}
 
     record DeleteJob() implements Change {}
+
+    /** Discards an unfinished import and begins another in one step, so that no worker can start the job in between. */
+    record ReplaceImport(CreateJob creation) implements Change {}
 
     /** Records an incident that needs no new attempt. */
     record RecordIncident(Incident incident) implements Change {}

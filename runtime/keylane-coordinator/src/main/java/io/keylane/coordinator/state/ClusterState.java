@@ -207,6 +207,9 @@ public final class ClusterState {
         }
         if (command.change() instanceof Change.FinishImport finish) {
             return finishImport(job, finish);
+        } else if (command.change() instanceof Change.ReplaceImport replacement) {
+            removeJob(jobName);
+            createJob(jobName, replacement.creation());
         } else if (command.change() instanceof Change.DeleteJob) {
             removeJob(jobName);
             jobIds.deletePredecessors(jobName, Integer.MAX_VALUE);
@@ -284,10 +287,11 @@ public final class ClusterState {
         }
         jobIds.mergeRecord(record);
         if (record.identity().revision() > identity.revision()) {
-            // The log may have lost a deletion. The name must agree too, in case it has used the id again.
+            // The log may have lost a deletion. The name of a job must agree too, in case it has used the id again.
             List.copyOf(jobs.values()).stream()
                     .filter(job -> record.isDeleted(job.jobId())
-                            && record.retiredAttempts().containsKey(job.name()))
+                            && (ImportNames.isImportName(job.name())
+                                    || record.retiredAttempts().containsKey(job.name())))
                     .forEach(job -> removeJob(job.name()));
             // It may have lost the end of an import.
             for (KnownJob known : record.jobs()) {

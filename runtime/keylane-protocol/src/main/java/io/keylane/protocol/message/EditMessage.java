@@ -28,6 +28,7 @@ public sealed interface EditMessage extends Message {
      * @param replacesJob whether a job of the same name may exist
      * @param eventTime null if the imported state has only the watermarks of its key groups
      * @param formerPartitionCounts as in the assignment
+     * @param discardedJobId the job of an unfinished import that this one replaces instead of continuing it, or 0
      */
     record ImportPlan(
             String instanceId,
@@ -36,7 +37,8 @@ public sealed interface EditMessage extends Message {
             StateCatalog catalog,
             boolean replacesJob,
             @Nullable EventTimeState eventTime,
-            Map<String, List<Integer>> formerPartitionCounts) {}
+            Map<String, List<Integer>> formerPartitionCounts,
+            int discardedJobId) {}
 
     /**
      * An epoch that has a quorum.

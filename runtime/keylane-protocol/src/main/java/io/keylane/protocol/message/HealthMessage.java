@@ -45,5 +45,6 @@ public sealed interface HealthMessage extends Message {
     record SpeedTest(int threadCount) implements HealthMessage {}
 
     /** Tells the leader which workers and storage nodes a follower can exchange messages with. */
-    record FollowerReport(int reachableNodeCount, List<String> reachableNodes) implements HealthMessage {}
+    record FollowerReport(int reachableNodeCount, List<String> reachableNodes, boolean isDiskStalled)
+            implements HealthMessage {}
 }

@@ -157,7 +157,8 @@ public final class StateOperations {
                 pin.catalog(),
                 true,
                 pin.eventTime(),
-                pin.formerPartitionCounts()));
+                pin.formerPartitionCounts(),
+                0));
         superviseTool(
                 editor.startEdit().thenCompose(grant -> writeBlocks(editor, grant, savepoint.blocks)
                         .thenCompose(checkpoint -> {

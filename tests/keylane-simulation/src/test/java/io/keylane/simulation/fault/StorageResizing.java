@@ -2,6 +2,7 @@ package io.keylane.simulation.fault;
 
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.protocol.Placement;
+import io.keylane.simulation.cluster.CheckedJob;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ final class StorageResizing {
         ClusterState state = cluster.getLog().getCommittedState();
         if (candidate != null
                 && !candidate.isRetired()
+                && cluster.getJobs().stream().noneMatch(CheckedJob::isRestoring)
                 && state.getStorageMembership().isDecommissioned(candidate.getName())
                 && state.getJobs().stream().noneMatch(job -> holdsReplica(candidate, job.placement()))) {
             candidate.retire();

@@ -33,6 +33,9 @@ public final class ShardMoveMonitor {
     /** Returns when the decommissioned node holds no shard, and each shard that it held has three replicas. */
     public void waitUntilEmpty(String nodeName) {
         waitUntil(cluster -> {
+            if (cluster.mayHaveUnknownShards()) {
+                return false;
+            }
             NodeSummary node = cluster.findNode(nodeName).orElse(null);
             if (node != null && !node.isDecommissioned()) {
                 throw new StartupException("The decommissioning of %s was cancelled".formatted(nodeName));
@@ -60,6 +63,9 @@ public final class ShardMoveMonitor {
     }
 
     private static String describeProgress(ClusterResponse cluster) {
+        if (cluster.mayHaveUnknownShards()) {
+            return "The coordinators have yet to account for the data on the storage nodes; see \"keylane status\"";
+        }
         String counts = cluster.storageNodes().stream()
                 .filter(node -> node.isDecommissioned() || node.incomingShardCount() > 0)
                 .map(node -> node.isDecommissioned()

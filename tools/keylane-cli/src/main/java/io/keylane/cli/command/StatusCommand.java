@@ -107,7 +107,11 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static void printNodes(StatusResponse status) {
         for (var coordinator : status.coordinators()) {
-            printField(coordinator.name(), formatLiveness(coordinator.isAlive(), coordinator.isUnknown()));
+            printField(
+                    coordinator.name(),
+                    coordinator.isDiskStalled()
+                            ? "stalled disk"
+                            : formatLiveness(coordinator.isAlive(), coordinator.isUnknown()));
         }
         for (var worker : status.workers()) {
             printField(

@@ -6,6 +6,8 @@ import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.edit.EditException;
 import io.keylane.engine.edit.StateEditor;
@@ -42,6 +44,8 @@ public final class StateImporter {
     private final ProgressReporter progress = new ProgressReporter("Importing");
     private boolean hasStarted;
     private boolean hasCommitted;
+    /** The job of an unfinished import of other input, or 0. */
+    private int discardedJobId;
 
     public StateImporter(
             ClusterClient client,
@@ -64,6 +68,8 @@ public final class StateImporter {
     }
 
     public void importState() throws IOException {
+        boolean hadImport = client.describeCluster().jobs().stream()
+                .anyMatch(job -> job.name().equals(jobName) && job.hasUnfinishedImport());
         try {
             for (int attemptCount = 1; !tryImport(attemptCount == MAX_ATTEMPT_COUNT); attemptCount++) {
                 progress.recordWait("a new attempt");
@@ -74,9 +80,21 @@ public final class StateImporter {
                         "The import is unfinished, and no job's state has changed. Repeat the command to continue it,"
                                 + " or discard it with \"keylane state discard-import\".");
             } else if (hasStarted && !(exception instanceof ClusterUnavailableException)) {
-                client.discardImport();
+                discardUnlessAwaited(hadImport);
             }
             throw exception;
+        }
+    }
+
+    /** An import keeps a job that does not exist from starting on empty state. Only the operator ends that wait. */
+    private void discardUnlessAwaited(boolean hadImport) {
+        StatusResponse status = client.getStatus();
+        boolean hasJob = status.keyGroupCount() > 0;
+        if (hasJob || !(hadImport || status.workers().stream().anyMatch(WorkerStatus::isPossiblyAlive))) {
+            client.discardImport();
+        } else {
+            System.err.println("The job waits for a corrected import. To start it on empty state instead, run"
+                    + " \"keylane state discard-import\".");
         }
     }
 
@@ -89,7 +107,8 @@ public final class StateImporter {
                 source.getCatalog(),
                 replacesJob,
                 source.getEventTime(),
-                source.getFormerPartitionCounts());
+                source.getFormerPartitionCounts(),
+                discardedJobId);
         try (ToolSession session = new ToolSession(client.getAccess())) {
             var editor = new StateEditor(
                     session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);
@@ -97,8 +116,9 @@ public final class StateImporter {
             int keyGroupCount = grant.placement().getShardCount();
             if ((plan.keyGroupCount() != 0 && plan.keyGroupCount() != keyGroupCount)
                     || !source.seekProgress(grant.progress(), keyGroupCount)) {
+                guard.checkOutput(plan.instanceId(), false);
                 System.err.println("Discarding an unfinished import of other input.");
-                client.discardImport();
+                discardedJobId = grant.jobId();
                 return false;
             }
             hasStarted = true;
