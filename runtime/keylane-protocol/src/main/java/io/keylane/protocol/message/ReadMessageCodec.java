@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * The untagged forms of reads and scans, which are nearly all messages. A changed form needs a new first byte. The bytes below 8 are
- * free, because no tagged field has the number 0.
+ * free, because no tagged field has the number 0. The first byte is followed by its complement, since two forms can
+ * otherwise differ in that byte alone.
  *
  * <pre>
  * request:  1, client, floor's attempt and epoch, length, reads
@@ -28,6 +29,7 @@ final class ReadMessageCodec {
     private static final int RESPONSE = 2;
     private static final int SCAN_REQUEST = 3;
     private static final int SCAN_RESPONSE = 4;
+    private static final int MAX_BYTE = 0xff;
     private static final List<Status> STATUSES = List.of(Status.values());
 
     private ReadMessageCodec() {}
@@ -71,6 +73,11 @@ final class ReadMessageCodec {
     /** Requires {@link #startsWithReadMessage}, and reads all remaining bytes. */
     static Message readMessage(ByteReader reader) {
         int type = reader.readByte();
+        int complement = reader.readByte() & MAX_BYTE;
+        if (complement != MAX_BYTE - type) {
+            throw new MalformedBytesException("A read message of type=%d has complement=%d, expected %d"
+                    .formatted(type, complement, MAX_BYTE - type));
+        }
         Client client = new Client(readInt(reader), readInt(reader), readInt(reader));
         Message message =
                 switch (type) {
@@ -130,6 +137,7 @@ final class ReadMessageCodec {
 
     private static void writeHeader(int type, Client client, ByteWriter writer) {
         writer.writeByte(type);
+        writer.writeByte(MAX_BYTE - type);
         writer.writeSignedVarLong(client.jobId());
         writer.writeSignedVarLong(client.attempt());
         writer.writeSignedVarLong(client.index());

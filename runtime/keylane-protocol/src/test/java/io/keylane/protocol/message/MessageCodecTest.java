@@ -45,6 +45,12 @@ class MessageCodecTest {
                 .hasMessageContainingAll("4 to 5", "2 to 3");
     }
 
+    /** The handshake discards the negotiated version, so it must keep it before a release supports a second one. */
+    @Test
+    void supportsExactlyOneVersion() {
+        assertThat(ProtocolVersions.SUPPORTED.lowest()).isEqualTo(ProtocolVersions.SUPPORTED.highest());
+    }
+
     @Test
     void keepsEncodingOfExistingMessage() {
         assertThat(HexFormat.of().formatHex(MessageCodec.encodeMessage(new RaftMessage(1, 2, new byte[] {3}))))
@@ -82,12 +88,9 @@ class MessageCodecTest {
         int refusalCount = 0;
         for (int index = 0; index < 2000; index++) {
             byte[] bytes = MessageCodec.encodeMessage((Message) createValue(type, random));
-            byte firstByte = bytes[0];
             bytes[random.nextInt(bytes.length)] ^= (byte) (1 + random.nextInt(255));
             try {
-                // The first byte tells the positional read messages from the tagged ones.
-                assertThat(MessageCodec.decodeMessage(bytes).getClass().equals(type))
-                        .isEqualTo(bytes[0] == firstByte);
+                assertThat(MessageCodec.decodeMessage(bytes)).isInstanceOf(type);
             } catch (MalformedBytesException exception) {
                 refusalCount++;
             }
