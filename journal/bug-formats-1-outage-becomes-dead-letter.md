@@ -14,11 +14,26 @@
 **Rejected.** One list of outage classes for all steps cannot be complete. One list of data errors for all steps would stop jobs whose functions reject
 records with their own exceptions. Decoding an earlier record again as a control proves nothing, since registry clients cache schemas.
 
-**Remains.** A function that blocks on a service, against its contract, and reports the outage without a network cause cannot be told from one that rejects its record.
-Neither can a codec that reports an outage as `IllegalArgumentException`.
+**Outages with the class of a data error.** A codec that reported an outage as `IllegalArgumentException` still lost records. Any sign of a service now keeps the record:
 
-**Test.** `RecordOutcomeTest.keepsRecordIf*`
+| Sign | Example |
+|---|---|
+| A cause that describes no invalid data | `catch (Exception e) { throw new IllegalArgumentException(e); }` around a client with its own exception class |
+| A frame of an HTTP or registry client | A parse error for a proxy's error page |
+| A suppressed outage | A failed fallback after a refused connection |
+| The message of a general class, or of a JSON deserializer's own exception | "The registry answered with status 503" |
 
-**Cost.** A record for which a codec throws a class of its own, or whose call always fails, now restarts the job until the code changes or the record is skipped.
+The messages are a list of phrases (`ServiceEvidence`). A false match costs restarts and no record, and `MalformedBytesException` overrides it.
 
-**Expected failure.** `RecordOutcomeTest.keepsRecordIfCodecReportsOutageAsIllegalArgument`. An invalid record gives the same class and causes, so a rule that keeps this record restarts the job for each invalid one.
+**Remains, with proof.** Codec A asks a registry that is down, and throws `new IllegalArgumentException("Unknown schema id")`. Codec B has a fixed table, and throws the same for a record whose id is wrong.
+Class, message, causes and frames are equal. A's record must be kept, and B's must become a dead letter, as release 0.2.0 documents. Retries cannot separate them either: for any number of retries,
+an outage can last longer. The same holds for a function that blocks on a service against its contract, and for a codec that parses a service's broken response itself.
+
+Restarting for each such exception was rejected, since one invalid record would then stop each job that validates in its decoder or in a record's constructor. A control record that fails would prove an outage,
+but the attempt after the restart has no control record.
+
+**Tests.** `RecordOutcomeTest.keepsRecordIf*`, `FailureAttributionTest` and `JsonErrorsTest.distinguishesOutageOfDeserializerFromMalformedBytes`.
+
+**Cost.** A record for which a codec throws a class of its own, also as a cause, or whose call always fails, now restarts the job until the code changes or the record is skipped.
+
+**Expected failure.** `RecordOutcomeTest.keepsRecordIfCodecReportsOutageAsInvalidRecord`.

@@ -2,6 +2,7 @@ package io.keylane.api.function;
 
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.api.serialization.MalformedBytesException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  *
  * <p>A function must not block, so its exception is due to its record unless the causes show an outage. A codec (a
  * decoder, serializer or sink encoder) may call a schema registry, whose client may throw any class. Its exception is
- * due to the record only if its class describes invalid data.
+ * due to the record only if its class describes invalid data, and nothing in it points to a service.
  */
 public final class FailureAttribution {
     private static final int MAX_CAUSE_COUNT = 32;
@@ -51,30 +52,54 @@ public final class FailureAttribution {
     private static final Pattern NETWORK_CLASS =
             Pattern.compile("(sun\\.net|sun\\.nio\\.ch|jdk\\.internal\\.net)\\..*");
 
-    private static final Set<String> INVALID_DATA_CLASSES = Set.of(
-            MalformedBytesException.class.getName(),
+    /** These classes report invalid or truncated bytes as an {@link IOException} of no particular class. */
+    private static final Pattern PARSER_CLASS =
+            Pattern.compile("(com\\.fasterxml\\.jackson|com\\.google\\.(gson|protobuf)"
+                    + "|org\\.apache\\.avro\\.(io|file|message)|java\\.util\\.zip)\\..*"
+                    + "|java\\.io\\.(Data|Object)InputStream.*|java\\.util\\.Base64.*");
+
+    /** Avro refuses an impossible length in this class, with an {@link UnsupportedOperationException}. */
+    private static final String AVRO_LIMIT_CLASS = "org.apache.avro.SystemLimitException";
+
+    /** Any code may throw these, also the client of a service. */
+    private static final Set<String> GENERAL_DATA_CLASSES = Set.of(
             "java.lang.ArithmeticException",
             "java.lang.ClassCastException",
             "java.lang.IllegalArgumentException",
             "java.lang.IndexOutOfBoundsException",
             "java.lang.NegativeArraySizeException",
             "java.lang.NullPointerException",
+            "java.util.NoSuchElementException");
+
+    private static final Set<String> INVALID_DATA_CLASSES = Set.of(
+            MalformedBytesException.class.getName(),
+            "java.io.CharConversionException",
+            "java.io.ObjectStreamException",
+            "java.io.UTFDataFormatException",
+            "java.net.URISyntaxException",
             "java.nio.BufferOverflowException",
             "java.nio.BufferUnderflowException",
             "java.nio.charset.CharacterCodingException",
+            "java.text.ParseException",
             "java.time.DateTimeException",
-            "java.util.NoSuchElementException",
+            "java.util.zip.DataFormatException",
+            "java.util.zip.ZipException",
+            "javax.crypto.BadPaddingException",
+            "javax.crypto.IllegalBlockSizeException",
+            "javax.xml.stream.XMLStreamException",
+            "org.xml.sax.SAXException",
             "com.fasterxml.jackson.core.JsonProcessingException",
-            "com.google.gson.JsonSyntaxException",
+            "com.google.gson.JsonParseException",
             "com.google.protobuf.InvalidProtocolBufferException",
             "org.apache.avro.AvroRuntimeException");
 
     private static final String KAFKA_SERIALIZATION_EXCEPTION = "org.apache.kafka.common.errors.SerializationException";
 
-    /** Exactly these classes say nothing about a failure, so their cause decides. */
+    /** Exactly these classes may wrap any failure, so their cause decides. */
     private static final Set<String> WRAPPER_CLASSES = Set.of(
             "java.io.IOException",
             "java.io.UncheckedIOException",
+            "java.lang.IllegalArgumentException",
             "java.lang.IllegalStateException",
             "java.lang.RuntimeException",
             "org.apache.kafka.common.KafkaException",
@@ -95,12 +120,33 @@ public final class FailureAttribution {
             return false;
         }
         List<Throwable> causes = listCauses(exception);
-        for (Throwable cause : causes) {
-            if (!WRAPPER_CLASSES.contains(cause.getClass().getName())) {
-                return isInstance(cause, INVALID_DATA_CLASSES);
-            }
+        Throwable decisiveCause = causes.stream()
+                .filter(cause -> !WRAPPER_CLASSES.contains(cause.getClass().getName()))
+                .findFirst()
+                .orElse(causes.get(causes.size() - 1));
+        if (causes.stream().anyMatch(ServiceEvidence::isFromClient) || hasSuppressedOutage(causes)) {
+            return false;
+        } else if (isInstance(decisiveCause, INVALID_DATA_CLASSES)
+                || isParseError(decisiveCause)
+                || isSerdeRefusal(decisiveCause)) {
+            return true;
         }
-        return isSerdeRefusal(causes.get(causes.size() - 1));
+        // A closed connection also gives an EOFException, so the codec must have attributed it to its input.
+        boolean isTruncatedInput = decisiveCause instanceof EOFException
+                && causes.stream().anyMatch(IllegalArgumentException.class::isInstance);
+        return (isTruncatedInput || isInstance(decisiveCause, GENERAL_DATA_CLASSES))
+                && causes.stream().noneMatch(ServiceEvidence::describesOutage);
+    }
+
+    /** Returns whether the origin or the message of {@code exception} itself suggests that a service has failed. */
+    public static boolean suggestsOutage(Throwable exception) {
+        return ServiceEvidence.isFromClient(exception) || ServiceEvidence.describesOutage(exception);
+    }
+
+    private static boolean hasSuppressedOutage(List<Throwable> causes) {
+        return causes.stream()
+                .flatMap(cause -> Arrays.stream(cause.getSuppressed()))
+                .anyMatch(FailureAttribution::isOutage);
     }
 
     /** Returns what the caller of a codec throws in place of the codec's {@code exception}. */
@@ -111,6 +157,14 @@ public final class FailureAttribution {
         return exception instanceof RuntimeException unchecked
                 ? unchecked
                 : new IllegalArgumentException(exception.getClass().getName(), exception);
+    }
+
+    private static boolean isParseError(Throwable exception) {
+        StackTraceElement[] frames = exception.getStackTrace();
+        String origin = frames.length == 0 ? "" : frames[0].getClassName();
+        return origin.equals(AVRO_LIMIT_CLASS)
+                || (exception instanceof IOException
+                        && PARSER_CLASS.matcher(origin).matches());
     }
 
     /** Kafka's own serdes use no service, and Confluent's check the first byte before they call the registry. */

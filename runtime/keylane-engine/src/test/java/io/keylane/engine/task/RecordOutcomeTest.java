@@ -135,11 +135,17 @@ class RecordOutcomeTest {
         assertRecordIsKept(new Fault(step, new IllegalArgumentException(new ConnectException("Injected"))));
     }
 
-    /** Expected to fail: only the message distinguishes this exception from the rejection of an invalid record. */
+    @ParameterizedTest
+    @ValueSource(strings = {"key-write", "record-read", "value-write", "sink"})
+    void keepsRecordIfCodecReportsOutageAsIllegalArgument(String step) {
+        assertRecordIsKept(new Fault(step, new IllegalArgumentException("The registry answered with status 503")));
+    }
+
+    /** Expected to fail: a codec without a service throws an equal exception for a record with an invalid schema id. */
     @Test
-    void keepsRecordIfCodecReportsOutageAsIllegalArgument() {
-        TaskScenario scenario = createScenario(
-                new Fault("sink", new IllegalArgumentException("The registry answered with status 503")), false);
+    void keepsRecordIfCodecReportsOutageAsInvalidRecord() {
+        TaskScenario scenario =
+                createScenario(new Fault("sink", new IllegalArgumentException("Unknown schema id")), false);
         scenario.sendEvent("bad", 0, "");
         scenario.commitInput();
 

@@ -1,0 +1,61 @@
+package io.keylane.api.function;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.MalformedBytesException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.text.ParseException;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class FailureAttributionTest {
+    private static final class LookupException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
+    static Stream<Exception> listPossibleOutages() {
+        var suppressing = new IllegalArgumentException("No schema");
+        suppressing.addSuppressed(new ConnectException());
+        var responseError = new ParseException("<html>", 0);
+        responseError.setStackTrace(new StackTraceElement[] {
+            new StackTraceElement("io.confluent.kafka.schemaregistry.client.rest.RestService", "sendRequest", null, 1)
+        });
+        return Stream.of(
+                new IllegalArgumentException("Cannot decode", new LookupException()),
+                new IllegalArgumentException(new IOException("No schema")),
+                new RuntimeException(new IllegalArgumentException(new IllegalStateException())),
+                new IllegalArgumentException("Cannot fetch schema 7: HTTP 502"),
+                new IllegalArgumentException("java.net.ConnectException: Connection refused"),
+                new NullPointerException("The schema registry is unavailable"),
+                new EOFException(),
+                suppressing,
+                responseError);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listPossibleOutages")
+    void keepsRecordIfServiceMayBeAtFault(Exception exception) {
+        assertThat(FailureAttribution.attributeCodecFailure(exception)).isInstanceOf(UnattributedException.class);
+    }
+
+    static Stream<Exception> listDataErrors() {
+        return Stream.of(
+                new IllegalArgumentException(),
+                new IllegalArgumentException("amount=503 exceeds the limit of the service"),
+                new IllegalArgumentException("The currency is unavailable"),
+                new IllegalArgumentException("Cannot decode", new NumberFormatException()),
+                new IllegalArgumentException(new EOFException()),
+                new IllegalArgumentException(new ParseException("Unparseable date", 0)),
+                new IllegalStateException(new IllegalArgumentException("The card is null")),
+                new MalformedBytesException("A log line has status 503", new LookupException()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDataErrors")
+    void attributesInvalidDataToRecord(Exception exception) {
+        assertThat(FailureAttribution.isInvalidData(exception)).isTrue();
+    }
+}
