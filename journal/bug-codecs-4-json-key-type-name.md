@@ -4,8 +4,10 @@
 
 **Cause.** The key format had the ids of subtypes, but not that of the declared class, and it listed ignored properties like written ones.
 
-**Fix.** It has the declared class's id, and the properties that the class or the enclosing property ignores or does not include. The id of a state value's own class is still unchecked: concrete classes may become abstract there, which one stored id would refuse.
+**Fix.** It has the declared class's id, and the properties that the class or the enclosing property ignores or does not include.
 
-**Test.** `StoredDeclarationTest.refusesKeyWithAnotherTypeIdOrOtherWrittenProperties`.
+A state value's format has the id of its own class too, and all other ids that it reads. The stored id must be among them, so a concrete class may still become abstract if a subtype keeps its id.
+
+**Tests.** `StoredDeclarationTest.refusesKeyWithAnotherTypeIdOrOtherWrittenProperties` and `refusesValueWhoseTypeIdIsNoLongerDeclared`.
 
 **Cost.** Such a change is refused at start.

@@ -4,8 +4,8 @@
 
 **Cause.** The unwrapped class's primitive fields were mandatory although Jackson writes none of them for null.
 
-**Fix.** They are mandatory only if one of its fields is present. A row of `DeclaredInputTest` expected the refusal; it now has another field of the unwrapped object.
+**Fix.** They are mandatory only if one of its fields is present. A row of `DeclaredInputTest` expected the refusal; it now has another field of the unwrapped object. A second review confirmed that: the old row was the class's own JSON, and the new one still shows a missing primitive under its prefix.
 
 **Test.** `WrittenInputTest`.
 
-**Cost.** If all fields of an unwrapped object are misspelled, it counts as absent, as in 0.2.0. A similar name cannot decide that, since it may belong to another unwrapped object.
+**Cost.** An unwrapped object whose only fields are unknown counts as absent, as in 0.2.0, unless one [resembles a missing field](bug-known-28-misspelled-fields-and-malformed-text.md).

@@ -7,10 +7,9 @@
 **Fix.** A key's trees are written sorted. Keys that an earlier release began to store keep their bytes, by the marks of [upgrade-4](bug-upgrade-4-zoned-json-keys.md): sorting them would lose their state, and refusing them, as suggested,
 would stop an unchanged job. Such a job needs the export and import of the changelog, since only it can merge two values of one key.
 
-**Left.** Jackson's nodes for `1.0` and `1.00` are equal, and remain two keys, as two such `BigDecimal` values are.
+Jackson's nodes for `1.0` and `1.00` are equal too. `TreeKeys` writes a decimal in a key's tree without trailing zeros, but with one decimal place, since the node of the integer `1` is not equal to them.
+A function therefore reads an equal node from its key, which may have another scale. A `BigDecimal` outside a tree keeps its scale, as its equality does.
 
-**Test.** `StoredKeyTest.sortsTheFieldsOfATreeUnlessAnEarlierReleaseStoredIt`.
+**Tests.** `StoredKeyTest.sortsTheFieldsOfATreeUnlessAnEarlierReleaseStoredIt`, `writesEqualTreesWithDifferentScalesAsOneKey` and `keepsTheScaleOfADecimalOutsideATree`.
 
 **Cost.** One sorted copy of each object in a key; not measured.
-
-**Expected failure.** `StoredKeyTest.writesEqualTreesWithDifferentScalesAsOneKey`. Normalizing the scale would fix it, but would change the numbers that a function reads from its key. That was not attempted.

@@ -8,3 +8,8 @@ Nothing is misread: each entry has the expiry that its own version computed, and
 
 **The first start after a release that recorded less.** The check compares two descriptions. A job of 0.1.0 with a TTL of 1 hour and one with 2 hours store the same catalog, and so do two jobs of 0.2.0 with different date
 patterns. Any check must treat both alike, so it either accepts a change or refuses an unchanged job. The first checkpoint stores the full description, which is why the upgrade steps ask for one.
+
+A second review looked for evidence in the entries, whose expiry and value give a TTL. Release 0.1.0 accepted a changed TTL, so a job that ran with 1 hour and then with 2 hours, without a write since, has the entries of one that
+still runs with 1 hour. They do not show the last declaration either.
+
+**Expected failures.** `StateCatalogTest.refusesChangedTimeFunctionOfTtl` and `refusesChangedTtlInTheFirstStartAfterTheFirstRelease`.

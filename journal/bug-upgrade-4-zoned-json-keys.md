@@ -12,6 +12,8 @@ job enabled itself, which 0.1.0 also wrote. Refusing such keys was rejected, sin
 
 - A job that completed a checkpoint on 0.2.0 has no trace of 0.1.0 in its key formats, and may hold one key under both spellings, in different key groups. Only the job knows how to merge two
   values, and the old spelling lacks the zone. It keeps the bytes of 0.2.0; the changelog gives the export and import that joins the keys.
+  A second lookup under the old spelling would be wrong. The bytes that 0.1.0 stored for midnight in Europe/Berlin are those that 0.2.0 stored for another key, midnight at +01:00, and likewise for a `Timestamp`
+  with and without nanoseconds. Two jobs thus have equal catalogs and entries, and the key in Berlin must find the entry in one and must not in the other. `storesTwoKeysWithEqualBytesAcrossTheEarlierReleases` shows the collision.
 - 0.1.0 converted times to UTC when it *parsed* input. A serializer cannot tell a parsed time from a computed one, so that conversion remains an upgrade step.
 
 **Test.** `StoredKeyTest`. Its `missesKeyOfTheFirstReleaseAfterACheckpointOnTheSecond` is the expected failure for the first open case.

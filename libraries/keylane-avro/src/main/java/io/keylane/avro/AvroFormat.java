@@ -37,14 +37,16 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     private final DatumWriter<T> datumWriter;
     private final DatumReader<T> datumReader;
 
-    @SuppressWarnings("unchecked") // The model creates the records of the schema, which have type T.
+    // The model creates the records of the schema, which have type T. Avro applies no aliases to the same instance.
+    @SuppressWarnings({"unchecked", "ReferenceEquality"})
     private AvroFormat(GenericData model, Schema schema, Schema writerSchema) {
         this.model = model;
         this.schema = schema;
         this.writerSchema = writerSchema;
         this.datumWriter =
                 model instanceof SpecificData ? model.createDatumWriter(schema) : new CheckedDatumWriter<>(schema);
-        this.datumReader = model.createDatumReader(writerSchema, schema);
+        this.datumReader = model.createDatumReader(
+                writerSchema, writerSchema == schema ? schema : FieldAliases.createReaderSchema(schema, writerSchema));
     }
 
     /** Returns the format of generic records of {@code schema}. */
@@ -70,7 +72,7 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
      * @throws IllegalArgumentException if the schemas are incompatible, or if a value could change
      */
     public Function<ByteReader, T> createDecoder(Schema writerSchema) {
-        SchemaResolution.checkReadable(schema, writerSchema);
+        SchemaResolution.checkReadable(FieldAliases.createReaderSchema(schema, writerSchema), writerSchema);
         return new AvroFormat<T>(model, schema, writerSchema)::read;
     }
 

@@ -46,8 +46,12 @@ final class StoredSchemas {
         if (parsed == null || !parsed.encoding().equals(AvroFormat.ENCODING)) {
             throw new IllegalArgumentException("format='%s' is not an Avro format".formatted(format));
         }
+        return parseJson(parsed.detail());
+    }
+
+    static JsonNode parseJson(String schema) {
         try {
-            return MAPPER.readTree(parsed.detail());
+            return MAPPER.readTree(schema);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

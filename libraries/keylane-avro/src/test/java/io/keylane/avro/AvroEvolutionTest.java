@@ -3,7 +3,9 @@ package io.keylane.avro;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.FormatEvolution;
+import io.keylane.api.serialization.JsonMeaning;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.serialization.Serializer;
@@ -12,12 +14,14 @@ import io.keylane.avro.generated.Order;
 import io.keylane.avro.generated.Status;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AvroEvolutionTest {
     private static final AvroFormat<GenericRecord> FIRST = createFormat("""
@@ -78,6 +82,60 @@ class AvroEvolutionTest {
         assertThat(format.withFormatHistory(List.of(format.getFormat(), format.getValueFormat()))
                         .fromBytes(stored))
                 .isEqualTo(record);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'name': 'amount', 'type': 'long'}", "{'name': 'note', 'type': 'string', 'default': ''}"})
+    void prefersStoredFieldToItsAliasAfterAnotherChange(String otherField) {
+        String wrapper = "{'name': 'totals', 'type': ['null', {'type': 'array', 'items':"
+                + " {'type': 'record', 'name': 'bank.Total', 'fields': [%s]}}]}";
+        String count = "{'name': 'count', 'type': 'long', 'aliases': ['amount']}, ";
+        Schema storedSchema = createSchema(wrapper.formatted(count + "{'name': 'amount', 'type': 'long'}"));
+        var stored = AvroFormat.forSchema(storedSchema);
+        var declared =
+                createFormat(wrapper.formatted(count + otherField) + ", {'name': 'age', 'type': 'int', 'default': 3}");
+        GenericRecord record = stored.fromJson("{\"totals\":{\"array\":[{\"count\":7,\"amount\":250}]}}");
+        GenericRecord converted = declared.withFormatHistory(
+                        List.of(stored.getValueFormat(), declared.getValueFormat()))
+                .fromBytes(stored.withFormatHistory(List.of(stored.getValueFormat()))
+                        .toBytes(record));
+
+        assertThat(FormatEvolution.findConflict(stored.getValueFormat(), declared.getValueFormat()))
+                .isNull();
+        assertThat(declared.toJson(converted))
+                .contains(otherField.contains("amount") ? "{\"count\":7,\"amount\":250}" : "{\"count\":7,\"note\"");
+        assertThat(declared.createDecoder(storedSchema).apply(new ByteReader(stored.toBytes(record))))
+                .isEqualTo(converted);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            MILLIS                            | MICROS                            | true
+            ['null', MILLIS]                  | ['string', MICROS, 'null']        | true
+            {'type': 'map', 'values': MILLIS} | {'type': 'map', 'values': MICROS} | true
+            'long'                            | 'double'                          | true
+            ['null', MILLIS]                  | ['string', MILLIS, 'null']        | false
+            'int'                             | 'long'                            | false
+            """)
+    void findsChangeThatMisreadsExportedJson(String exportedType, String declaredType, boolean isMisread) {
+        List<String> formats = Stream.of(exportedType, declaredType)
+                .map(type -> type.replace("MILLIS", "{'type': 'long', 'logicalType': 'timestamp-millis'}")
+                        .replace("MICROS", "{'type': 'long', 'logicalType': 'timestamp-micros'}"))
+                .map(type ->
+                        createFormat("{'name': 'time', 'type': " + type + "}").getValueFormat())
+                .toList();
+
+        assertThat(JsonMeaning.findChange(formats.get(0), formats.get(1)) != null)
+                .isEqualTo(isMisread);
+    }
+
+    @Test
+    void refusesAliasesOfTwoStoredFields() {
+        var stored = createFormat("{'name': 'debit', 'type': 'long'}, {'name': 'credit', 'type': 'long'}");
+        var declared = createFormat("{'name': 'sum', 'type': 'long', 'default': 0, 'aliases': ['debit', 'credit']}");
+
+        assertThat(FormatEvolution.findConflict(stored.getValueFormat(), declared.getValueFormat()))
+                .contains("[credit, debit]");
     }
 
     @Test

@@ -122,6 +122,15 @@ final class JsonLinesReader<T> implements SourceReader<T> {
             record = lines.getValue(nextIndex);
         } catch (MalformedBytesException | UnattributedException exception) {
             String message = "%s, line %d: %s".formatted(batch.file, lineNumber, exception.getMessage());
+            if (exception instanceof UnattributedException && exception.getCause() instanceof Exception) {
+                // Unlike a ConnectorException, this restarts the job until the deserializer's outage has ended.
+                output.rejectRecord(
+                        batch.partition,
+                        lineNumber,
+                        lines.getLineText(nextIndex),
+                        new IllegalStateException(message, exception));
+                return;
+            }
             // With that cause, the line can be skipped, but does not become a dead letter.
             var failure = exception instanceof UnattributedException
                     ? new ConnectorException(message, exception)

@@ -15,6 +15,8 @@ import io.keylane.api.function.FailureAttribution;
 import io.keylane.json.JsonFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -48,6 +50,8 @@ class JsonLinesSourceTest {
         public String convert(String name) {
             if (name.equals("overflow")) {
                 throw new StackOverflowError();
+            } else if (name.equals("outage")) {
+                throw new UncheckedIOException(new ConnectException());
             }
             return name;
         }
@@ -245,6 +249,17 @@ class JsonLinesSourceTest {
 
         assertThatThrownBy(() -> readRows(file))
                 .hasMessage(file + ", line 2: java.lang.StackOverflowError")
+                .matches(FailureAttribution::isOutage, "is no dead letter");
+        assertThat(offsets).containsExactly(1L);
+    }
+
+    @Test
+    void namesTheLineWhoseDeserializerReportsAnOutage() throws Exception {
+        Path file = writeFile("rows.jsonl", FIRST_LINE + "\n{\"name\":\"outage\",\"amount\":1}\n" + SECOND_LINE);
+
+        assertThatThrownBy(() -> readRows(file))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageStartingWith(file + ", line 2: ")
                 .matches(FailureAttribution::isOutage, "is no dead letter");
         assertThat(offsets).containsExactly(1L);
     }

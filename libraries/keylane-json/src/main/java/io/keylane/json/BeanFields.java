@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,20 @@ record BeanFields(
                 mandatory,
                 listWrittenNames(description, readable),
                 findTypeProperty(description.getClassInfo().getAnnotation(JsonTypeInfo.class)));
+    }
+
+    /** Returns the getter or field of {@code valueClass} that holds {@code property}, or null. */
+    @Nullable
+    AnnotatedMember findAccessor(SettableBeanProperty property, DeserializationConfig config) {
+        // The name of an unwrapped property has a prefix or suffix.
+        return config.introspect(config.constructType(valueClass)).findProperties().stream()
+                .filter(definition -> definition.getName().equals(property.getName())
+                        || (property.getMember() != null
+                                && property.getMember().equals(definition.getNonConstructorMutator())))
+                .map(BeanPropertyDefinition::getAccessor)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns null unless {@code typeInfo} puts a type id among the fields of the object itself. */

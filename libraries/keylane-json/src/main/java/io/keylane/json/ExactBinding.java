@@ -37,7 +37,11 @@ final class ExactBinding extends BeanDeserializerModifier {
     private static final long serialVersionUID = 1;
 
     static JsonMapper.Builder configureMapper(JsonMapper.Builder builder) {
-        return builder.addModule(new SimpleModule(ExactBinding.class.getName())
+        // Jackson applies the modifiers of later modules first.
+        return builder.addModule(
+                        new SimpleModule(DateFractions.class.getName()).setSerializerModifier(new DateFractions()))
+                .addModule(new SimpleModule(TreeKeys.class.getName()).setSerializerModifier(new TreeKeys()))
+                .addModule(new SimpleModule(ExactBinding.class.getName())
                         .setDeserializerModifier(new ExactBinding())
                         .setSerializerModifier(new LegacyTimes())
                         .addDeserializer(Number.class, new UntypedNumberDeserializer()))

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,16 +33,21 @@ final class FieldNameCheck extends DelegatingDeserializer {
                 JsonParser parser,
                 JsonDeserializer<?> deserializer,
                 Object bean,
-                String name) {
+                String name)
+                throws IOException {
             if (context.getAttribute(IgnoredFields.class) == null) {
                 context.setAttribute(IgnoredFields.class, new IgnoredFields(new ArrayList<>()));
             }
-            getIgnoredNames(context).add(name);
+            JsonToken token = parser.currentToken();
+            boolean isStoredText = token == JsonToken.VALUE_STRING && StoredJsonDecoder.isStored(context);
+            getIgnoredNames(context).add(new IgnoredField(name, token, isStoredText ? parser.getText() : ""));
             return false;
         }
     }
 
-    private record IgnoredFields(List<String> names) {}
+    private record IgnoredFields(List<IgnoredField> names) {}
+
+    static final String MISSING_VALUE = "the value is missing or null";
 
     private static final long serialVersionUID = 1;
 
@@ -85,7 +91,9 @@ final class FieldNameCheck extends DelegatingDeserializer {
 
     @Override
     public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-        if (!(_delegatee instanceof BeanDeserializerBase deserializer) || parser.currentToken() == null) {
+        if (!(_delegatee instanceof BeanDeserializerBase deserializer)
+                || parser.currentToken() == null
+                || DerivedFields.isProbing(context)) {
             return _delegatee.deserialize(parser, context);
         } else if (parser.currentToken().isScalarValue()) {
             // Jackson passes a fraction to a constructor's double parameter without a deserializer.
@@ -101,9 +109,14 @@ final class FieldNameCheck extends DelegatingDeserializer {
             declared = BeanFields.listFields(deserializer, context);
             fields = declared;
         }
-        return parser.isExpectedStartArrayToken()
-                ? readArray(parser, declared, context)
-                : readObject(FieldTracker.wrapParser(parser), declared, context);
+        if (parser.isExpectedStartArrayToken()) {
+            return readArray(parser, declared, context);
+        } else if (DerivedFields.isEnabled(context)
+                && !declared.mandatoryProperties().isEmpty()) {
+            var derived = new DerivedFields(_delegatee, parser, context);
+            return readObject(FieldTracker.wrapParser(derived.createParser()), declared, derived, context);
+        }
+        return readObject(FieldTracker.wrapParser(parser), declared, null, context);
     }
 
     private @Nullable Object readArray(JsonParser parser, BeanFields declared, DeserializationContext context)
@@ -120,35 +133,98 @@ final class FieldNameCheck extends DelegatingDeserializer {
         return bean;
     }
 
-    private @Nullable Object readObject(FieldTracker parser, BeanFields declared, DeserializationContext context)
+    private @Nullable Object readObject(
+            FieldTracker parser, BeanFields declared, @Nullable DerivedFields derived, DeserializationContext context)
             throws IOException {
         int outerCount = getIgnoredNames(context).size();
+        int outerPartCount = UnwrappedFields.getPendingParts(context).size();
         Object bean = _delegatee.deserialize(parser, context);
         boolean isComplete = parser.hasToken(JsonToken.END_OBJECT);
-        List<String> ignoredNames = getIgnoredNames(context);
+        List<IgnoredField> ignoredNames = getIgnoredNames(context);
         while (ignoredNames.size() > outerCount) {
-            String name = ignoredNames.remove(ignoredNames.size() - 1);
+            IgnoredField ignored = ignoredNames.remove(ignoredNames.size() - 1);
             for (SettableBeanProperty property : declared.properties()) {
                 if (isComplete
-                        && mayReplace(name, property, declared, context)
+                        && mayReplace(ignored, property, declared, context)
                         && isMissing(property, declared, parser)) {
-                    throw new RefusedValueException(
-                            parser,
-                            "the field '%s' is missing, and the unknown field '%s' seems to replace it"
-                                    .formatted(property.getName(), name));
+                    throw createReplacementError(parser, property.getName(), ignored.name());
                 }
             }
+        }
+        if (isComplete && !StoredJsonDecoder.isStored(context)) {
+            checkUnwrappedParts(parser, declared, outerPartCount, context);
         }
         // Jackson writes no field for an unwrapped object that is null.
         if (isUnwrapped && declared.properties().stream().noneMatch(property -> isPresent(property, parser))) {
             return bean;
         }
         for (SettableBeanProperty property : declared.mandatoryProperties()) {
-            if (isComplete && isMissing(property, declared, parser)) {
+            if (isComplete
+                    && isMissing(property, declared, parser)
+                    && !isDerived(bean, property, declared, derived, context)) {
                 checkOptional(property, parser, context);
             }
         }
         return bean;
+    }
+
+    private static boolean isDerived(
+            @Nullable Object bean,
+            SettableBeanProperty property,
+            BeanFields declared,
+            @Nullable DerivedFields derived,
+            DeserializationContext context)
+            throws IOException {
+        if (bean == null || derived == null || property.isRequired()) {
+            return false;
+        }
+        AnnotatedMember accessor = declared.findAccessor(property, context.getConfig());
+        int ignoredCount = getIgnoredNames(context).size();
+        boolean isDerived = accessor != null && derived.isDerived(bean, property, accessor);
+        // The probe has reported the ignored fields again.
+        if (getIgnoredNames(context).size() > ignoredCount) {
+            getIgnoredNames(context)
+                    .subList(ignoredCount, getIgnoredNames(context).size())
+                    .clear();
+        }
+        return isDerived;
+    }
+
+    /** Compares the fields that no part of an object knows with the properties that any part lacks. */
+    private void checkUnwrappedParts(
+            FieldTracker parser, BeanFields declared, int outerPartCount, DeserializationContext context)
+            throws RefusedValueException {
+        if (!isUnwrapped && UnwrappedFields.getPendingParts(context).size() == outerPartCount) {
+            return;
+        }
+        List<String> missingNames = declared.properties().stream()
+                .filter(property -> isMissing(property, declared, parser))
+                .map(SettableBeanProperty::getName)
+                .toList();
+        new UnwrappedFields((BeanDeserializerBase) _delegatee, declared, missingNames).addToPendingParts(context);
+        if (isUnwrapped) {
+            return;
+        }
+        List<UnwrappedFields> pendingParts = UnwrappedFields.getPendingParts(context);
+        List<UnwrappedFields> parts = pendingParts.subList(outerPartCount, pendingParts.size());
+        for (String missingName :
+                parts.stream().flatMap(part -> part.missingNames().stream()).toList()) {
+            for (String name : parser.getClosedObjectNames()) {
+                if (FieldNames.areSimilar(name, missingName)
+                        && parts.stream().noneMatch(part -> part.isKnown(name, context))) {
+                    throw createReplacementError(parser, missingName, name);
+                }
+            }
+        }
+        parts.clear();
+    }
+
+    private static RefusedValueException createReplacementError(
+            JsonParser parser, String missingName, String unknownName) {
+        return new RefusedValueException(
+                parser,
+                "the field '%s' is missing, and the unknown field '%s' seems to replace it"
+                        .formatted(missingName, unknownName));
     }
 
     /** Jackson consumes and checks a type id before {@code parser} sees the object. */
@@ -171,21 +247,23 @@ final class FieldNameCheck extends DelegatingDeserializer {
             throws JsonMappingException {
         if (!StoredJsonDecoder.isStored(context)
                 && (property.isRequired() || context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES))) {
-            var refusal = new RefusedValueException(parser, "the value is missing or null");
+            var refusal = new RefusedValueException(parser, MISSING_VALUE);
             refusal.prependPath(handledType(), property.getName());
             throw refusal;
         }
     }
 
-    private static List<String> getIgnoredNames(DeserializationContext context) {
+    private static List<IgnoredField> getIgnoredNames(DeserializationContext context) {
         return context.getAttribute(IgnoredFields.class) instanceof IgnoredFields fields ? fields.names() : List.of();
     }
 
-    private static boolean mayReplace(
-            String ignoredName, SettableBeanProperty property, BeanFields declared, DeserializationContext context) {
+    private boolean mayReplace(
+            IgnoredField ignored, SettableBeanProperty property, BeanFields declared, DeserializationContext context) {
+        String ignoredName = ignored.name();
         return (context.getAttribute(StoredJsonDecoder.class) instanceof StoredJsonDecoder<?> decoder
-                        ? decoder.isUnchecked(declared.valueClass(), ignoredName)
+                        ? decoder.isUnchecked(declared.valueClass(), ignoredName) && ignored.mayBeValueOf(property)
                         : FieldNames.areSimilar(ignoredName, property.getName()))
-                && !declared.writtenNames().contains(ignoredName);
+                && !declared.writtenNames().contains(ignoredName)
+                && !ignoredName.equals(typeProperty);
     }
 }

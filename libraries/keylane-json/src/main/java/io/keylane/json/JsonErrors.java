@@ -36,15 +36,29 @@ final class JsonErrors {
 
     private static final Pattern LIBRARY_CLASS = Pattern.compile("(java|jdk|sun|com\\.fasterxml)\\..*");
 
+    private static final int MAX_CAUSE_COUNT = 32;
+
     private JsonErrors() {}
 
     /** Returns what to throw for {@code exception}, which may come from a deserializer or setter of the job. */
     static RuntimeException createReadError(Exception exception) {
-        if (FailureAttribution.isOutage(exception)) {
+        if (FailureAttribution.isOutage(exception) || isOutageOfApplication(exception)) {
             return new UnattributedException(exception);
         }
         return new MalformedBytesException(
                 exception instanceof IOException ioError ? describeError(ioError) : describeUnknownError(exception));
+    }
+
+    /** The messages of Jackson and the JDK quote the input, which may itself describe an outage. */
+    private static boolean isOutageOfApplication(Exception exception) {
+        return Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
+                .limit(MAX_CAUSE_COUNT)
+                .filter(cause ->
+                        !(cause instanceof JsonProcessingException || cause instanceof MalformedBytesException))
+                .filter(cause -> Arrays.stream(cause.getStackTrace()).limit(1).noneMatch(frame -> LIBRARY_CLASS
+                        .matcher(frame.getClassName())
+                        .matches()))
+                .anyMatch(FailureAttribution::suggestsOutage);
     }
 
     static <T> T requireValue(@Nullable T value) {
@@ -158,7 +172,7 @@ final class JsonErrors {
         } else if (message.startsWith("Missing required")
                 || message.startsWith("Cannot map `null`")
                 || message.startsWith("Invalid `null`")) {
-            return "the value is missing or null";
+            return FieldNameCheck.MISSING_VALUE;
         } else if (type == null) {
             return "the value has the wrong type";
         }

@@ -12,7 +12,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
@@ -182,7 +181,15 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     private T readInput(ByteReader reader) {
         TextEncoding.checkBytes(reader.getArray(), reader.getPosition(), reader.getRemainingBytes());
-        return readValue(objectReader, reader);
+        var sameBytes = new ByteReader(reader.getArray(), reader.getPosition(), reader.getRemainingBytes());
+        try {
+            return readValue(objectReader, reader);
+        } catch (MalformedBytesException refusal) {
+            if (!String.valueOf(refusal.getMessage()).endsWith(FieldNameCheck.MISSING_VALUE)) {
+                throw refusal;
+            }
+            return readValue(DerivedFields.enableProbes(objectReader), sameBytes);
+        }
     }
 
     /** Returns a reader of consecutive values from one parser, or null if each value needs a parser of its own. */
@@ -242,12 +249,12 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         ObjectWriter keyWriter = KeyFormats.hasFirstReleaseBytes(storedFormat)
                 ? MapperBuilder.toFirstReleaseWriter(mapper, objectWriter)
                 : objectWriter;
-        // Equal trees may have their fields in any order. Only an annotated format is known to be stored that way.
+        // Only the keys of an annotated format are known to be stored with canonical trees.
         boolean sortsTrees = KeyFormats.isAnnotated(storedFormat) && !KeyFormats.hasReleasedBytes(storedFormat);
         return new JsonFormat<>(
                 this,
                 sortsTrees
-                        ? keyWriter.with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                        ? TreeKeys.toCanonicalWriter(keyWriter)
                         : keyWriter.withAttribute(ZonedPatterns.KEEPS_JACKSON_TEXT, true),
                 null);
     }
@@ -284,7 +291,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         return new String(joinLines(writeJson(value)), StandardCharsets.UTF_8);
     }
 
-    /** Accepts valid input, and the exact text that {@link #toJson} gives for a stored value. */
+    /** Accepts valid input, and the exact text that {@link #toJson} gives for a stored value, or gave in an earlier release. */
     @Override
     public T fromJson(String json) {
         byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
@@ -293,10 +300,12 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         } catch (MalformedBytesException refusal) {
             try {
                 T value = readValue(storedReader, new ByteReader(bytes));
-                if (toJson(value).equals(json)) {
+                ObjectWriter releasedWriter = objectWriter.withAttribute(ZonedPatterns.KEEPS_JACKSON_TEXT, true);
+                if (toJson(value).equals(json)
+                        || releasedWriter.writeValueAsString(value).equals(json)) {
                     return value;
                 }
-            } catch (MalformedBytesException | IllegalArgumentException alsoRefused) {
+            } catch (MalformedBytesException | IllegalArgumentException | IOException alsoRefused) {
                 // The first cause is the more precise one.
             }
             throw refusal;

@@ -112,8 +112,13 @@ final class JsonRepresentation {
         return isKey ? annotateIfPresent(shape, "ignored", describeIgnoredProperties(type, member)) : shape;
     }
 
-    String annotateTypeName(String shape, String typeName) {
-        return isKey ? annotateIfPresent(shape, "type-name", typeName) : shape;
+    String annotateTypeName(String shape, String typeName, @Nullable List<String> otherTypeIds) {
+        if (isKey) {
+            return annotateIfPresent(shape, "type-name", typeName);
+        }
+        return otherTypeIds == null
+                ? shape
+                : FormatAnnotations.annotateType(shape, FormatAnnotations.TYPE_IDS, typeName, otherTypeIds);
     }
 
     /** Names the properties that the structure lists, but Jackson does not write. */

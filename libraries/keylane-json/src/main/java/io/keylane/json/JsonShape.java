@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.util.ClassUtil;
+import io.keylane.api.serialization.FormatAnnotations;
 import io.keylane.api.serialization.Layout;
 import io.keylane.api.serialization.ResolvingFormat;
 import java.util.ArrayList;
@@ -89,7 +90,39 @@ final class JsonShape {
     /** {@code member} is the property of that type, whose annotations may list subtypes. */
     private String describeShape(JavaType type, @Nullable AnnotatedMember member) {
         String shape = describeShapeWithoutTypeName(type, member);
-        return representation == null ? shape : representation.annotateTypeName(shape, findTypeName(type, member));
+        return representation == null
+                ? shape
+                : representation.annotateTypeName(shape, findTypeName(type, member), listOtherTypeIds(type, member));
+    }
+
+    /** Returns the ids that a value of {@code type} may have besides its own, or null if it has no known kind of id. */
+    private @Nullable List<String> listOtherTypeIds(JavaType type, @Nullable AnnotatedMember member) {
+        JsonTypeInfo typeInfo = findTypeInfo(type, member);
+        if (typeInfo == null
+                || !NAMING_IDS.contains(typeInfo.use())
+                || type.isContainerType()
+                || isLibraryClass(type.getRawClass())) {
+            return null;
+        }
+        boolean namesClass = typeInfo.use() == JsonTypeInfo.Id.CLASS || typeInfo.use() == JsonTypeInfo.Id.MINIMAL_CLASS;
+        // The name of a class needs no declaration, and a default class reads each unknown logical name.
+        if (namesClass ? !ClassUtil.isConcrete(type.getRawClass()) : type.hasRawClass(typeInfo.defaultImpl())) {
+            return List.of(FormatAnnotations.ANY_TYPE_ID);
+        }
+        Map<Class<?>, NamedType> permitted = new HashMap<>();
+        addPermittedSubclasses(type.getRawClass(), permitted);
+        return Stream.concat(
+                        permitted.values().stream(),
+                        mapper
+                                .getSubtypeResolver()
+                                .collectAndResolveSubtypesByTypeId(mapper.getSerializationConfig(), member, type)
+                                .stream())
+                .filter(subtype ->
+                        type.isTypeOrSuperTypeOf(subtype.getType()) && ClassUtil.isConcrete(subtype.getType()))
+                .map(subtype -> getTypeId(subtype, typeInfo))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** The name of a subtype is already that of its entry in the structure. */

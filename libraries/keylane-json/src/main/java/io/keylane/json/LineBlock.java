@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive lines of JSON, without the blank ones. Different threads may parse different blocks. Not thread-safe. */
@@ -26,7 +27,7 @@ public final class LineBlock<T> {
     private final long[] lineNumbers;
     private final List<@Nullable T> values;
     private final Map<Integer, String> errorsByIndex = new HashMap<>();
-    private final Map<Integer, Error> crashesByIndex = new HashMap<>();
+    private final Map<Integer, Throwable> crashesByIndex = new HashMap<>();
     private int lineCount;
 
     LineBlock(JsonFormat<T> format, Charset charset, int maxLineCount) {
@@ -66,11 +67,11 @@ public final class LineBlock<T> {
      * Requires {@link #parseLines}.
      *
      * @throws MalformedBytesException with the cause, if the line at {@code index} is not one valid value
-     * @throws UnattributedException if a deserializer threw an {@link Error}, such as a stack overflow, for that line
+     * @throws UnattributedException if a deserializer threw an {@link Error}, such as a stack overflow, or reported an outage for that line
      */
     public T getValue(int index) {
         T value = values.get(index);
-        Error crash = value == null ? crashesByIndex.get(index) : null;
+        Throwable crash = value == null ? crashesByIndex.get(index) : null;
         if (crash != null) {
             throw new UnattributedException(crash);
         } else if (value == null) {
@@ -123,6 +124,9 @@ public final class LineBlock<T> {
                     message.contains(JsonErrors.INCOMPLETE_VALUE)
                             ? JsonErrors.INCOMPLETE_VALUE + " at the end of the line; JSON Lines has one value per line"
                             : message);
+            return null;
+        } catch (UnattributedException exception) {
+            crashesByIndex.put(index, Objects.requireNonNull(exception.getCause()));
             return null;
         } catch (OutOfMemoryError error) {
             throw error;

@@ -1,6 +1,7 @@
 package io.keylane.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat.Value;
+import com.fasterxml.jackson.databind.DatabindContext;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import java.sql.Time;
 import java.text.ParsePosition;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches text strictly against a declared pattern. Jackson's own parsing turns 31 February into another day. */
 record TimePattern(String pattern, Predicate<String> matcher) {
-    private static final Pattern SHORT_FRACTION = Pattern.compile(":\\d\\d[.,]\\d\\d?(?!\\d)");
     private static final Pattern QUOTED_TEXT = Pattern.compile("'[^']*'");
 
     /** A single X parses only the hours of an offset, which is exact if the minutes are zero. */
@@ -28,17 +28,14 @@ record TimePattern(String pattern, Predicate<String> matcher) {
     /** Returns null if neither {@code format} nor the mapper has a pattern for {@code timeClass}. */
     static @Nullable TimePattern findPattern(Class<?> timeClass, Value format, DeserializationContext context) {
         Locale locale = format.hasLocale() ? format.getLocale() : context.getLocale();
-        SimpleDateFormat dates;
         // The pattern of a Duration is a unit, and Jackson ignores that of a Time.
         if (timeClass == Duration.class || timeClass == Time.class) {
             return null;
         } else if (timeClass.getPackageName().equals("java.time")) {
             return format.hasPattern() ? createPattern(format, matchFormatter(format.getPattern(), locale)) : null;
-        } else if (format.hasPattern()) {
-            dates = new SimpleDateFormat(format.getPattern(), locale);
-        } else if (context.getConfig().getDateFormat() instanceof SimpleDateFormat configured) {
-            dates = (SimpleDateFormat) configured.clone();
-        } else {
+        }
+        SimpleDateFormat dates = findDateFormat(format, context);
+        if (dates == null) {
             return null;
         }
         dates.setTimeZone(format.hasTimeZone() ? format.getTimeZone() : context.getTimeZone());
@@ -53,7 +50,23 @@ record TimePattern(String pattern, Predicate<String> matcher) {
             String description = dates.toPattern() + ", in which Y is the week-based year; a calendar date needs y";
             return createPattern(format.withPattern(description), text -> false);
         }
-        return createPattern(format.withPattern(dates.toPattern()), matcher);
+        String description = dates.toPattern()
+                + (DateFractions.hasOtherWidth(dates)
+                        ? " with 3 digits for S, since other digits may be a fraction or a count of milliseconds."
+                                + " A java.time type reads a fraction, and lenient = TRUE a count"
+                        : "");
+        return createPattern(format.withPattern(description), matcher);
+    }
+
+    /** Returns a new instance of the declared or configured format of a {@code Date} or {@code Calendar}, or null. */
+    static @Nullable SimpleDateFormat findDateFormat(Value format, DatabindContext context) {
+        if (format.hasPattern()) {
+            return new SimpleDateFormat(
+                    format.getPattern(), format.hasLocale() ? format.getLocale() : context.getLocale());
+        }
+        return context.getConfig().getDateFormat() instanceof SimpleDateFormat configured
+                ? (SimpleDateFormat) configured.clone()
+                : null;
     }
 
     private static TimePattern createPattern(Value format, Predicate<String> matcher) {
@@ -85,8 +98,6 @@ record TimePattern(String pattern, Predicate<String> matcher) {
         }
         int year = dates.getCalendar().get(Calendar.YEAR);
         boolean hasShortYear = year < 1000 && !text.contains(String.format(Locale.ROOT, "%04d", year));
-        return !(hasShortYear && dates.toPattern().contains("yyy"))
-                && !(dates.toPattern().contains("SSS")
-                        && SHORT_FRACTION.matcher(text).find());
+        return !(hasShortYear && dates.toPattern().contains("yyy")) && !DateFractions.isAmbiguous(dates, text);
     }
 }

@@ -35,6 +35,7 @@ class JsonErrorsTest {
                 case 'p' -> throw new JsonParseException(parser, "Illegal " + text);
                 case 'm' -> throw new MalformedBytesException(text);
                 case 'o' -> throw new ConnectException(text);
+                case 'r' -> throw new IllegalArgumentException("The registry is unavailable");
                 default -> new Account(Long.parseLong(text));
             };
         }
@@ -101,9 +102,16 @@ class JsonErrorsTest {
         assertThat(lines.getValue(2)).isEqualTo(new Account(3));
     }
 
-    @Test
-    void distinguishesOutageOfDeserializerFromMalformedBytes() {
-        assertThatThrownBy(() -> JsonFormat.forClass(Account.class).fromBytes("\"outage\"".getBytes(UTF_8)))
+    @ParameterizedTest
+    @ValueSource(strings = {"\"outage\"", "\"registry\""})
+    void distinguishesOutageOfDeserializerFromMalformedBytes(String json) {
+        assertThatThrownBy(() -> JsonFormat.forClass(Account.class).fromBytes(json.getBytes(UTF_8)))
                 .isInstanceOf(UnattributedException.class);
+    }
+
+    @Test
+    void ignoresOutageThatOnlyTheInputDescribes() {
+        assertThatThrownBy(() -> JsonFormat.forClass(Account.class).fromBytes("\"HTTP 503\"".getBytes(UTF_8)))
+                .isInstanceOf(MalformedBytesException.class);
     }
 }

@@ -3,10 +3,13 @@ package io.keylane.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.KeyFormats;
 import io.keylane.api.serialization.Serializer;
 import java.time.ZonedDateTime;
@@ -78,6 +81,50 @@ class StoredDeclarationTest {
         assertThat(areEquivalentKeys(Card.class, IgnoringCard.class)).isFalse();
         assertThat(areEquivalentKeys(Holder.class, IgnoringHolder.class)).isFalse();
         assertThat(areEquivalentKeys(Holder.class, IncludingHolder.class)).isFalse();
+    }
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+    @JsonSubTypes(@JsonSubTypes.Type(Debit.class))
+    abstract static class Instrument {
+        public String number;
+    }
+
+    @JsonTypeName("card")
+    static final class Debit extends Instrument {}
+
+    @Test
+    void refusesValueWhoseTypeIdIsNoLongerDeclared() {
+        @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, defaultImpl = DefaultCard.class)
+        record DefaultCard(String number) {}
+        @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+        record PlainCard(String number) {}
+        record ClassHolder(
+                @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) List<Card> cards) {}
+        record RenamedHolder(
+                @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) List<RenamedCard> cards) {}
+
+        assertThat(findConflict(Card.class, UnnamedCard.class)).contains("type id 'card'");
+        assertThat(findConflict(PlainCard.class, Instrument.class)).contains("PlainCard");
+        assertThat(findConflict(ClassHolder.class, RenamedHolder.class)).contains("'cards'", "$Card'");
+        assertThat(findConflict(Card.class, RenamedCard.class)).isNull();
+        assertThat(findConflict(Card.class, Instrument.class)).isNull();
+        assertThat(findConflict(DefaultCard.class, DefaultCard.class)).isNull();
+    }
+
+    @Test
+    void refusesAliasThatReadsARemovedFieldIntoAStoredOne() {
+        record Totals(Long count, Long amount) {}
+        record Merged(@JsonAlias("amount") Long count) {}
+        record Aliased(@JsonAlias("amount") Long count, Long amount) {}
+
+        assertThat(findConflict(Totals.class, Merged.class)).contains("[count, amount]");
+        assertThat(findConflict(Totals.class, Aliased.class)).isNull();
+    }
+
+    private static String findConflict(Class<?> storedClass, Class<?> declaredClass) {
+        return FormatEvolution.findConflict(
+                JsonFormat.forClass(storedClass).getValueFormat(),
+                JsonFormat.forClass(declaredClass).getValueFormat());
     }
 
     private static boolean areEquivalentKeys(Class<?> storedClass, Class<?> declaredClass) {

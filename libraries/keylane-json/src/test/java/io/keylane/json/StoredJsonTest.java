@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredJsonTest {
     enum Status {
@@ -112,6 +113,22 @@ class StoredJsonTest {
         assertThat(open.withFormatHistory(List.of(open.getFormat(), open.getFormat(), open.getValueFormat()))
                         .fromBytes(
                                 ("{\"method\":{\"@class\":\"" + Card.class.getName() + "\"," + fields).getBytes(UTF_8)))
+                .isEqualTo(new Open(new Card(0, null)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"issuer\":7,\"declineCount\":0",
+                "\"issuer\":null,\"declineCount\":0",
+                "\"issuer\":\"a\",\"note\":null"
+            })
+    void readsUndeclaredSubtypeIfNoAddedFieldCanHoldTheRemovedValue(String fields) {
+        var open = createFormat(Open.class);
+        var state = open.withFormatHistory(List.of(open.getFormat(), open.getValueFormat()));
+
+        assertThat(state.fromBytes(
+                        ("{\"method\":{\"@class\":\"" + Card.class.getName() + "\"," + fields + "}}").getBytes(UTF_8)))
                 .isEqualTo(new Open(new Card(0, null)));
     }
 

@@ -1,7 +1,6 @@
 package io.keylane.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -9,11 +8,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import java.sql.Timestamp;
-import java.time.Instant;
+import java.math.BigDecimal;
 import java.util.Date;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,6 +46,38 @@ class WrittenInputTest {
         public long cents;
     }
 
+    static final class Price {
+        public int quantity;
+        public BigDecimal rate;
+        private long cents;
+
+        public long getCents() {
+            return cents;
+        }
+
+        public void setCents(long cents) {
+            this.cents = cents;
+        }
+
+        public long getEuros() {
+            return cents / 100;
+        }
+
+        public void setEuros(long euros) {
+            cents = 100 * euros;
+        }
+
+        public void setText(String text) {
+            cents = new BigDecimal(text).movePointRight(2).longValueExact();
+        }
+
+        public boolean isFree() {
+            return cents == 0;
+        }
+
+        public void setFree(boolean ignored) {}
+    }
+
     record Input(
             Event event,
 
@@ -65,7 +94,8 @@ class WrittenInputTest {
 
             @JsonFormat(pattern = "YYYY-MM-dd") Date weekYear,
             @JsonFormat(pattern = "YYYY-'W'ww-u") Date week,
-            @JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss.S") Timestamp tenths) {}
+            Price price,
+            List<Price> prices) {}
 
     private static final io.keylane.json.JsonFormat<Input> FORMAT = io.keylane.json.JsonFormat.forClass(Input.class);
 
@@ -75,9 +105,13 @@ class WrittenInputTest {
             "event":{"cents":250,"type":"purchase"}           | "cents":250
             "event":{"type":"purchase","types":[],"cents":25} | "cents":25
             "messages":[{"cents":250,"mti":1100}]             | "cents":250
+            "payment":{"cents":1,"x_cents":2,"other":3}       | "x_cents":2
             "payment":{"cents":250}                           | "cents":250
             "date":"2026-03-02T03:04:05.678+00:00"            | "2026-03-02T03:04:05.678Z"
             "date":"2026-03-02T03:04:05.678+0100"             | "2026-03-02T02:04:05.678Z"
+            "price":{"quantity":1,"cents":250,"rate":0.10}    | "cents":250,"euros":2,"free":false,"quantity":1,"rate":0.10
+            "price":{"quantity":1,"euros":2,"cent":1}         | "cents":200
+            "prices":[{"text":"0.00","quantity":1}]           | "cents":0,"euros":0,"free":true
             "week":"2026-W10-1"                               | "2026-W10-1"
             """)
     void acceptsValidInput(String field, String expectedJson) {
@@ -93,19 +127,14 @@ class WrittenInputTest {
             "cashback":{}                          | 'cashback.cents': the value is missing
             "date":"2026-03-02T03:04:05.678+05:30" | expected the pattern
             "date":"2026-03-02T03:04:05.678Z00"    | expected the pattern
+            "price":{"euros":2}                    | 'price.quantity': the value is missing
+            "price":{"quantity":1}                 | 'price.cents': the value is missing
+            "price":{"cents":1,"quantity":1.5}     | 'price.quantity': the value is not a valid
+            "payment":{"cents":1,"x_cnets":1}      | the unknown field 'x_cnets'
+            "payment":{"cents":1,"x_cents":1,"x_reson":"a"} | the unknown field 'x_reson'
             "weekYear":"2026-03-02"                | Y is the week-based year
             """)
     void refusesIncompleteOrChangedValue(String field, String expectedCause) {
         assertThatThrownBy(() -> FORMAT.fromJson("{" + field + "}")).hasMessageContaining(expectedCause);
-    }
-
-    /** Expected to fail: the S of a {@code SimpleDateFormat} counts milliseconds, however many digits it has. */
-    @Test
-    void readsDigitsAfterTheSecondsAsAFraction() {
-        Timestamp time =
-                FORMAT.fromJson("{\"tenths\":\"2026-03-02 03:04:05.5\"}").tenths();
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(time.toInstant()).isEqualTo(Instant.parse("2026-03-02T03:04:05.500Z")));
     }
 }

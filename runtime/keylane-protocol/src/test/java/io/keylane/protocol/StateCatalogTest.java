@@ -1,7 +1,20 @@
 package io.keylane.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.api.state.ValueState;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +44,41 @@ class StateCatalogTest {
                 .toList();
     }
 
+    /** Only declares {@code state}. */
+    private record StateJob(State<?> state) implements Job, Source<String>, KeyedFunction<String, String, String> {
+        @Override
+        public String getName() {
+            return "state";
+        }
+
+        @Override
+        public void defineGraph(JobGraph graph, List<String> arguments) {
+            graph.readFrom("cards", this)
+                    .keyBy(card -> card, Serializers.STRING, Serializers.STRING)
+                    .process("card", this);
+        }
+
+        @Override
+        public Callback<String> processRecord(String key, String record, StateReader reader) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public List<State<?>> getStates() {
+            return List.of(state);
+        }
+
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return List.of();
+        }
+    }
+
     private final StateCatalog catalog = new StateCatalog(declareState("card", "profile", FULL, 100));
 
     @ParameterizedTest
@@ -38,6 +86,32 @@ class StateCatalogTest {
     void refusesChangedTtl(long ttlMillis) {
         assertThat(catalog.findConflict(declareState("card", "profile", FULL, ttlMillis)))
                 .contains("stored with ttl='100 ms'");
+    }
+
+    /** Expected to fail: the equality of two functions is undecidable, so a schema describes only the duration. */
+    @Test
+    void refusesChangedTimeFunctionOfTtl() {
+        var stored = new StateCatalog(describeState(
+                ValueState.declare("profile", Serializers.LONG).withTtl(Duration.ofDays(1), millis -> millis)));
+        List<StateSchema> declared = describeState(
+                ValueState.declare("profile", Serializers.LONG).withTtl(Duration.ofDays(1), seconds -> seconds * 1000));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(stored.findConflict(declared)).isNotNull());
+    }
+
+    /** Expected to fail: release 0.1.0 stored this catalog for each TTL, and one of the two must differ from its own. */
+    @Test
+    void refusesChangedTtlInTheFirstStartAfterTheFirstRelease() {
+        var released = new StateCatalog(declareState("card", "profile", FULL, 0));
+
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(Stream.of(100, 200))
+                .anyMatch(
+                        ttlMillis -> released.findConflict(declareState("card", "profile", FULL, ttlMillis)) != null));
+    }
+
+    private static List<StateSchema> describeState(State<?> state) {
+        return StateSchema.describeGraph(JobGraph.buildGraph(new StateJob(state), List.of()));
     }
 
     @Test

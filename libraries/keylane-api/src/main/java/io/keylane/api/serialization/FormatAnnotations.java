@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Adds to the structure of a {@link ResolvingFormat} whatever else gives its bytes their meaning, such as the pattern of
@@ -29,6 +30,14 @@ public final class FormatAnnotations {
     /** Names a group of fields of which only one can be set. It may join only fields that were not stored together. */
     public static final String ONEOF = "oneof";
 
+    /**
+     * Its value is the type id that a value of exactly the declared class has, or empty. Its constants are the other ids
+     * that the declaration reads, or {@link #ANY_TYPE_ID}. A stored id must remain readable.
+     */
+    public static final String TYPE_IDS = "type-ids";
+
+    public static final String ANY_TYPE_ID = "*";
+
     private static final String PREFIX = "%@";
     private static final String ROOT = "root";
 
@@ -37,7 +46,7 @@ public final class FormatAnnotations {
             Map.of("INT", Set.of("LONG", "DOUBLE"), "FLOAT", Set.of("DOUBLE"), "STRING", Set.of("BYTES"));
 
     /** A type without its outermost annotations, whose values and constants are mapped by name. */
-    private record AnnotatedType(Layout type, Map<String, String> values, Map<String, List<String>> constants) {
+    record AnnotatedType(Layout type, Map<String, String> values, Map<String, List<String>> constants) {
         static AnnotatedType unwrapType(Layout layout) {
             Map<String, String> values = new HashMap<>();
             Map<String, List<String>> constants = new HashMap<>();
@@ -115,6 +124,7 @@ public final class FormatAnnotations {
         AnnotatedType declared = AnnotatedType.unwrapType(declaredLayout);
         if (comparesValues) {
             checkValues(stored, declared, path);
+            checkTypeId(stored, declared, path);
         }
         if (!stored.type.kind().equals(declared.type.kind())) {
             return;
@@ -134,18 +144,36 @@ public final class FormatAnnotations {
         Set<String> names = new TreeSet<>(stored.values.keySet());
         names.addAll(declared.values.keySet());
         names.removeAll(declared.values.containsKey(SET) ? Set.of(ALIASES, ONEOF) : Set.of(ALIASES, ONEOF, SET));
-        for (String name : names) {
-            if (!Objects.equals(stored.values.get(name), declared.values.get(name))) {
-                throw Conversion.createConflict(
-                        path,
-                        "is stored %s, but declared %s"
-                                .formatted(describeValue(stored, name), describeValue(declared, name)));
+        names.remove(TYPE_IDS);
+        names.forEach(name -> checkValue(stored, declared, name, path));
+    }
+
+    static void checkValue(AnnotatedType stored, AnnotatedType declared, String name, String path) {
+        if (!Objects.equals(stored.values.get(name), declared.values.get(name))) {
+            throw Conversion.createConflict(
+                    path,
+                    "is stored %s, but declared %s"
+                            .formatted(describeValue(stored, name), describeValue(declared, name)));
+        }
+        for (String constant : stored.getConstants(name)) {
+            if (!declared.getConstants(name).contains(constant)) {
+                throw Conversion.createConflict(path, "lacks the stored enum constant " + constant);
             }
-            for (String constant : stored.getConstants(name)) {
-                if (!declared.getConstants(name).contains(constant)) {
-                    throw Conversion.createConflict(path, "lacks the stored enum constant " + constant);
-                }
-            }
+        }
+    }
+
+    private static void checkTypeId(AnnotatedType stored, AnnotatedType declared, String path) {
+        String typeId = stored.values.getOrDefault(TYPE_IDS, "");
+        List<String> otherIds = declared.getConstants(TYPE_IDS);
+        if (!typeId.isEmpty()
+                && declared.values.containsKey(TYPE_IDS)
+                && !typeId.equals(declared.values.get(TYPE_IDS))
+                && !otherIds.contains(typeId)
+                && !otherIds.contains(ANY_TYPE_ID)) {
+            throw Conversion.createConflict(
+                    path,
+                    "is stored with the type id '%s', which no declared class has"
+                            .formatted(ResolvingFormat.unescapeName(typeId)));
         }
     }
 
@@ -160,6 +188,7 @@ public final class FormatAnnotations {
             String name = declared.names().get(index);
             Layout field = declared.children().get(index);
             int storedIndex = stored.names().indexOf(name);
+            checkSingleSource(stored, declared, index, prefix + name);
             if (storedIndex < 0) {
                 checkAliases(stored, declared, field, prefix + name);
                 continue;
@@ -184,6 +213,23 @@ public final class FormatAnnotations {
                 && oneof.equals(AnnotatedType.unwrapType(record.children().get(secondIndex))
                         .values
                         .get(ONEOF));
+    }
+
+    /** Of two stored fields that one declared field reads, one would replace the other. */
+    private void checkSingleSource(Layout stored, Layout declared, int index, String path) {
+        String name = declared.names().get(index);
+        boolean isStored = stored.names().contains(name);
+        List<String> sources = Stream.concat(
+                        Stream.of(name),
+                        AnnotatedType.unwrapType(declared.children().get(index)).getConstants(ALIASES).stream()
+                                .filter(alias -> !declared.names().contains(alias)))
+                .filter(stored.names()::contains)
+                .toList();
+        // Avro, which marks no root, reads a stored field of the same name without its aliases.
+        if (sources.size() > 1 && (comparesValues || !isStored)) {
+            throw Conversion.createConflict(
+                    path, "would read each of the stored fields %s; remove an alias".formatted(sources));
+        }
     }
 
     private void checkAliases(Layout stored, Layout declared, Layout field, String path) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyGroupWatermarks present only if the watermarks differ
  * @param expiryLimit see {@link EventTimeState}
  * @param base64Formats the format of each {@code OPERATOR/STATE} whose values are Base64, and so name no fields
+ * @param jsonFormats see {@link ExportedJsonFormats}
  * @param keyFormats see {@link ExportedKeyFormats}
  * @param formerPartitionCounts see {@link PinnedCheckpoint}
  * @param pendingOutputEpochs for each output stream, its last epoch that was not known to be published, or 0
@@ -44,6 +45,7 @@ public record ExportHeader(
         @Nullable Long expiryLimit,
         @Nullable List<@Nullable OperatorTime> operators,
         @Nullable Map<String, String> base64Formats,
+        @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> jsonFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> keyFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts,
         @Nullable String jobInstanceId,
@@ -53,6 +55,8 @@ public record ExportHeader(
 
     /** Up to this version, the JSON of a record followed its Jackson annotations. */
     private static final int LAST_ANNOTATED_VERSION = 2;
+
+    private static final int FIRST_MARKED_VERSION = 3;
 
     /** The next offset to read in one partition. */
     public record Offset(
@@ -114,14 +118,21 @@ public record ExportHeader(
                         .filter(StateFormat::hasBase64Values)
                         .collect(Collectors.toMap(
                                 StateFormat::getName, format -> format.schema().valueFormat())),
+                ExportedJsonFormats.listFormats(formats),
                 ExportedKeyFormats.listFormats(formats),
                 pin.formerPartitionCounts(),
                 pin.jobInstanceId(),
                 pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));
     }
 
+    /** Returns whether the header is that of an export whose release writes {@link ExportLines}. */
+    public boolean mayMarkLastEntry() {
+        return checkpoint != null && Objects.requireNonNullElse(formatVersion, 1) >= FIRST_MARKED_VERSION;
+    }
+
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
     public List<StateFormat> adaptFormats(List<StateFormat> formats) {
+        ExportedJsonFormats.checkFormats(Objects.requireNonNullElse(jsonFormats, Map.of()), formats);
         boolean isAnnotated = Objects.requireNonNullElse(formatVersion, 1) <= LAST_ANNOTATED_VERSION;
         return formats.stream()
                 .map(format -> isAnnotated ? format.preferAnnotations() : format)

@@ -36,14 +36,15 @@ final class StateQuery {
 
     /** Writes a header line, then one line per entry. */
     void writeAllEntries(Function<PinnedCheckpoint, List<Long>> pendingOutputFinder) throws IOException {
-        generator.setRootValueSeparator(null);
-        generator.writePOJO(ExportHeader.describeCheckpoint(
-                checkpoint, readEventTime(), formats, pendingOutputFinder.apply(checkpoint)));
-        generator.writeRaw('\n');
-        scanner.scanRanges(ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length), entry -> {
-            writeEntry(entry);
-            generator.writeRaw('\n');
-        });
+        var lines = new ExportLines(
+                generator,
+                ExportHeader.describeCheckpoint(
+                        checkpoint, readEventTime(), formats, pendingOutputFinder.apply(checkpoint)));
+        scanner.scanRanges(
+                ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length),
+                entry -> lines.writeEntry(line ->
+                        EntryRenderer.writeEntry(entry, formats.get(entry.key().stateId()), line)));
+        lines.finishExport();
     }
 
     /** Writes one object with the key's entries. {@code keyText} is a string key itself, and otherwise JSON. */
@@ -55,7 +56,7 @@ final class StateQuery {
         JsonNode header = ValueJson.MAPPER.valueToTree(
                 ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats, null));
         for (Map.Entry<String, JsonNode> field : header.properties()) {
-            if (!Set.of("key_group_watermarks", "job_instance_id", "operators", "base64_formats")
+            if (!Set.of("key_group_watermarks", "job_instance_id", "operators", "base64_formats", "json_formats")
                     .contains(field.getKey())) {
                 generator.writePOJOField(field.getKey(), field.getValue());
             }

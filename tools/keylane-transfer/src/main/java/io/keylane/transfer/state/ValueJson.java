@@ -142,6 +142,12 @@ public final class ValueJson<T> {
         return mapping == null && reader == null;
     }
 
+    /** Returns the format that gives the JSON of a {@link JsonMapping} its meaning, or null for any other JSON. */
+    @Nullable
+    String findMappedFormat() {
+        return mapping == null ? null : declared.getValueFormat();
+    }
+
     ValueJson<T> withBase64Format(String exportedFormat) {
         return new ValueJson<>(
                 declared,

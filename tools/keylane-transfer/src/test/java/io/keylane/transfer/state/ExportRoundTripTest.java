@@ -2,7 +2,6 @@ package io.keylane.transfer.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -37,7 +36,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
@@ -300,12 +301,104 @@ class ExportRoundTripTest {
         return JobGraph.buildGraph(job, List.of());
     }
 
-    /** Expected to fail: the file equals an export whose last entries a user has removed, which must be accepted. */
+    private String createExport(List<String> entries) throws IOException {
+        byte[] header = ("{'format_version':3,'checkpoint':'1-1'," + HEADER.substring(1))
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+        var output = new ByteArrayOutputStream();
+        try (JsonGenerator generator = ValueJson.MAPPER.createGenerator(output)) {
+            var lines = new ExportLines(generator, ExportHeader.parseHeader(header, 0, header.length));
+            for (String entry : entries) {
+                lines.writeEntry(line -> line.writeRawValue(entry.replace('\'', '"')));
+            }
+            lines.finishExport();
+        }
+        return output.toString(UTF_8);
+    }
+
     @Test
     void refusesExportThatIsTruncatedAtLineEnd() throws IOException {
-        writeFile("a", HEADER + "\n" + LINES.get(0) + "\n");
+        String export = createExport(LINES.subList(0, 3));
+        for (int length = 1; length < export.length() - 1; length++) {
+            if ("}\r\n ".indexOf(export.charAt(length - 1)) >= 0) {
+                writeFile("a", export.substring(0, length));
+                assertThatThrownBy(() -> new ExportFiles(List.of(directory), graph).close())
+                        .hasMessageFindingMatch("is incomplete|is not complete");
+            }
+        }
+    }
 
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThatThrownBy(this::importAndRender));
+    @Test
+    void acceptsCompleteExportAfterEdits() throws IOException {
+        String export = createExport(LINES);
+        int secondLine = export.indexOf('\n') + 1;
+        List<String> entries = List.of(export.substring(secondLine).split("(?<=\n)"));
+        String header = export.substring(0, secondLine);
+
+        for (String edited : List.of(
+                export,
+                export.replace("\r", ""),
+                export.replace("\r", "").replace("\n", "\r\n"),
+                header + entries.get(7) + String.join("", entries.subList(0, 7)))) {
+            writeFile("a", edited);
+            assertThat(importAndRender()).containsExactlyInAnyOrderElementsOf(LINES);
+        }
+        writeFile("a", header + entries.get(0));
+        writeFile("b", entries.get(7));
+        assertThat(importAndRender()).hasSize(2);
+        writeFile("a", createExport(List.of()).replace("\n", "\r\n"));
+        Files.delete(directory.resolve("b"));
+        assertThat(importAndRender()).isEmpty();
+    }
+
+    @Test
+    void exportsTheSameLinesInAnyOrderOfTheScan() throws IOException {
+        List<String> reversed = new ArrayList<>(LINES);
+        Collections.reverse(reversed);
+
+        assertThat(createExport(reversed).split("\n", -1))
+                .containsExactlyInAnyOrder(createExport(LINES).split("\n", -1));
+    }
+
+    private static JobGraph createJsonGraph(Class<?> mapKeyClass, Class<?> valueClass) {
+        Job job = new Declarations() {
+            @Override
+            public List<State<?>> getStates() {
+                return List.of(
+                        MapState.declare("days", JsonFormat.forClass(mapKeyClass), JsonFormat.forClass(valueClass)));
+            }
+        };
+        return JobGraph.buildGraph(job, List.of());
+    }
+
+    @Test
+    void refusesJsonWithAnotherMeaningButNotWithAWiderType() throws IOException {
+        record DayFirst(
+                @com.fasterxml.jackson.annotation.JsonFormat(pattern = "dd/MM/yyyy")
+                LocalDate day,
+
+                int count) {}
+        record Widened(
+                @com.fasterxml.jackson.annotation.JsonFormat(pattern = "dd/MM/yyyy")
+                LocalDate day,
+
+                long count) {}
+        record MonthFirst(
+                @com.fasterxml.jackson.annotation.JsonFormat(pattern = "MM/dd/yyyy")
+                LocalDate day,
+
+                int count) {}
+        JobGraph exported = createJsonGraph(DayFirst.class, DayFirst.class);
+        Map<String, String> jsonFormats = ExportedJsonFormats.listFormats(
+                StateFormat.listFormats(exported, new StateCatalog(StateSchema.describeGraph(exported))));
+        writeFile(
+                "a", "{'json_formats':" + ValueJson.MAPPER.writeValueAsString(jsonFormats) + "," + HEADER.substring(1));
+
+        new ExportFiles(List.of(directory), createJsonGraph(Widened.class, Widened.class)).close();
+        assertThatThrownBy(() -> new ExportFiles(List.of(directory), createJsonGraph(DayFirst.class, MonthFirst.class)))
+                .hasMessageContainingAll("'op/days'", "field='day'", "dd/MM/yyyy");
+        assertThatThrownBy(() -> new ExportFiles(List.of(directory), createJsonGraph(MonthFirst.class, DayFirst.class)))
+                .hasMessageContaining("'op/days/map_key'");
     }
 
     @Test

@@ -2,12 +2,13 @@ package io.keylane.transfer.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import io.keylane.api.serialization.KeyFormats;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
@@ -15,11 +16,14 @@ import io.keylane.api.state.State;
 import io.keylane.json.JsonFormat;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A key keeps the bytes of the release that began to store it. */
 class StoredKeyTest {
@@ -115,17 +119,52 @@ class StoredKeyTest {
                 .isEqualTo("{\"id\":2,\"bank\":1}");
     }
 
-    /** Expected to fail: a key keeps the scale of its decimal numbers, which the equality of trees ignores. */
-    @Test
-    void writesEqualTreesWithDifferentScalesAsOneKey() {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"id":[1.0]} | {"id":[1.00]} | {"id":[1.0]}
+            2.50         | 25e-1         | 2.5
+            1e2          | 100.00        | 100.0
+            0.00         | -0.0          | 0.0
+            1e999999     | 10.0e999998   | 1E+999999
+            """)
+    void writesEqualTreesWithDifferentScalesAsOneKey(String firstJson, String secondJson, String expectedJson) {
         var format = JsonFormat.forClass(JsonNode.class);
         var serializer = format.withStoredKeyFormat(format.getKeyFormat());
-        JsonNode first = format.fromJson("{\"id\":1.0}");
-        JsonNode second = format.fromJson("{\"id\":1.00}");
+        var released = format.withStoredKeyFormat(KeyFormats.withSecondReleaseBytes(format.getKeyFormat()));
+        JsonNode first = format.fromJson(firstJson);
+        JsonNode second = format.fromJson(secondJson);
 
-        assertThat(first).isEqualTo(second);
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(serializer.toBytes(first)).isEqualTo(serializer.toBytes(second)));
+        assertThat(first).isEqualTo(second).isEqualTo(serializer.fromBytes(serializer.toBytes(second)));
+        assertThat(serializer.toBytes(first))
+                .isEqualTo(serializer.toBytes(second))
+                .asString()
+                .isEqualTo(expectedJson);
+        assertThat(released.toBytes(second)).asString().isEqualTo(second.toString());
+    }
+
+    @Test
+    void keepsTheScaleOfADecimalOutsideATree() {
+        record Rate(BigDecimal exact, Object tree) {}
+        var format = JsonFormat.forClass(Rate.class);
+        var number = new BigDecimal("1.50");
+
+        assertThat(format.withStoredKeyFormat(format.getKeyFormat()).toBytes(new Rate(number, new DecimalNode(number))))
+                .asString()
+                .isEqualTo("{\"exact\":1.50,\"tree\":1.5}");
+    }
+
+    /** The bytes that release 0.1.0 stored for one key are those that release 0.2.0 stored for another. */
+    @Test
+    void storesTwoKeysWithEqualBytesAcrossTheEarlierReleases() {
+        var otherKey = new Day(KEY.start().withFixedOffsetZone(), Timestamp.from(Instant.EPOCH));
+        var state = MapState.declare("days", FORMAT, Serializers.LONG);
+
+        assertThat(secondRelease
+                        .withSchemas(declared)
+                        .bindMapKeySerializer(0, state)
+                        .toBytes(otherKey))
+                .asString()
+                .isEqualTo(writeKey(firstRelease.withSchemas(declared), FORMAT));
     }
 
     /** Expected to fail: release 0.2.0 rewrote the catalog without a trace of the keys that 0.1.0 had stored. */

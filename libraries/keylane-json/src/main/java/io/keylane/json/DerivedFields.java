@@ -1,0 +1,96 @@
+package io.keylane.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import io.keylane.api.function.FailureAttribution;
+import java.io.IOException;
+import java.util.Objects;
+
+/**
+ * Finds the missing primitives of one object whose values follow from its other fields, because another setter fills
+ * them or their getter computes them. A probe reads the object again with another initial value for the primitive; if the
+ * result is the same, no default has replaced input. That needs buffering, so only input that was refused is probed.
+ */
+final class DerivedFields {
+    private enum Mode {
+        ENABLED,
+        /** A probe is running, whose nested objects have already passed their own. */
+        PROBING
+    }
+
+    private final JsonDeserializer<?> deserializer;
+    private final DeserializationContext context;
+
+    /** The fields of the object, and its end. */
+    private final TokenBuffer tokens;
+
+    /** Consumes the object. {@code parser} is at its start, at one of its field names, or at its end. */
+    DerivedFields(JsonDeserializer<?> deserializer, JsonParser parser, DeserializationContext context)
+            throws IOException {
+        this.deserializer = deserializer;
+        this.context = context;
+        tokens = context.bufferForInputBuffering(parser);
+        tokens.writeStartObject();
+        JsonToken token = parser.isExpectedStartObjectToken() ? parser.nextToken() : parser.currentToken();
+        for (; token == JsonToken.FIELD_NAME; token = parser.nextToken()) {
+            tokens.copyCurrentStructure(parser);
+        }
+        tokens.writeEndObject();
+    }
+
+    static ObjectReader enableProbes(ObjectReader reader) {
+        return reader.withAttribute(DerivedFields.class, Mode.ENABLED);
+    }
+
+    static boolean isEnabled(DeserializationContext context) {
+        return context.getAttribute(DerivedFields.class) == Mode.ENABLED;
+    }
+
+    static boolean isProbing(DeserializationContext context) {
+        return context.getAttribute(DerivedFields.class) == Mode.PROBING;
+    }
+
+    /** Returns a parser at the start of the object. */
+    JsonParser createParser() throws IOException {
+        return tokens.asParserOnFirstToken();
+    }
+
+    /** Returns whether {@code accessor}, which reads {@code property} of {@code bean}, is independent of its initial value. */
+    boolean isDerived(Object bean, SettableBeanProperty property, AnnotatedMember accessor) throws IOException {
+        context.setAttribute(DerivedFields.class, Mode.PROBING);
+        try {
+            accessor.fixAccess(true);
+            Object value = accessor.getValue(bean);
+            TokenBuffer probe = context.bufferForInputBuffering(context.getParser());
+            probe.writeStartObject();
+            probe.writeFieldName(property.getName());
+            if (value instanceof Boolean flag) {
+                probe.writeBoolean(!flag);
+            } else if (value instanceof Number number) {
+                probe.writeNumber(number.doubleValue() == 1 ? 2 : 1);
+            } else {
+                probe.writeString(Objects.equals(value, 'a') ? "b" : "a");
+            }
+            JsonParser fields = createParser();
+            while (fields.nextToken() == JsonToken.FIELD_NAME) {
+                probe.copyCurrentStructure(fields);
+            }
+            probe.writeEndObject();
+            return Objects.equals(
+                    value, accessor.getValue(deserializer.deserialize(probe.asParserOnFirstToken(), context)));
+        } catch (IOException | RuntimeException exception) {
+            if (FailureAttribution.isOutage(exception)) {
+                throw exception;
+            }
+            return false;
+        } finally {
+            context.setAttribute(DerivedFields.class, Mode.ENABLED);
+        }
+    }
+}
