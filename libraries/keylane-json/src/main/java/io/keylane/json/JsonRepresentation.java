@@ -1,14 +1,21 @@
 package io.keylane.json;
 
+import static io.keylane.api.serialization.FormatAnnotations.LOSS_PREFIX;
+
 import com.fasterxml.jackson.annotation.JsonFormat.Feature;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonFormat.Value;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonProperty.Access;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.PropertyName;
@@ -22,11 +29,14 @@ import com.fasterxml.jackson.databind.util.Converter;
 import io.keylane.api.serialization.FormatAnnotations;
 import java.text.SimpleDateFormat;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +57,12 @@ final class JsonRepresentation {
             SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
 
     private final SerializationConfig config;
+    private final DeserializationConfig readConfig;
     private final boolean isKey;
 
-    JsonRepresentation(SerializationConfig config, boolean isKey) {
+    JsonRepresentation(SerializationConfig config, DeserializationConfig readConfig, boolean isKey) {
         this.config = config;
+        this.readConfig = readConfig;
         this.isKey = isKey;
     }
 
@@ -70,6 +82,7 @@ final class JsonRepresentation {
             shape = annotateIfPresent(shape, "unwrapped", unwrapped.prefix() + "*" + unwrapped.suffix());
         }
         shape = annotateIfPresent(shape, "serializer", describeSerializers(member));
+        shape = annotateIfPresent(shape, "annotations", OtherAnnotations.describeAnnotations(member, isKey));
         if (isKey) {
             JsonInclude.Value inclusion = bean.findPropertyInclusion(config.getDefaultInclusion(
                             bean.getBeanClass(), property.getRawPrimaryType(), config.getDefaultPropertyInclusion()))
@@ -77,6 +90,7 @@ final class JsonRepresentation {
             shape = annotateIfPresent(shape, "include", describeInclusion(inclusion.getValueInclusion()));
             return annotateIfPresent(shape, "content", describeInclusion(inclusion.getContentInclusion()));
         }
+        shape = annotateReading(shape, property);
         List<PropertyName> aliases = config.getAnnotationIntrospector().findPropertyAliases(member);
         return aliases == null
                 ? shape
@@ -85,6 +99,33 @@ final class JsonRepresentation {
                         FormatAnnotations.ALIASES,
                         "",
                         aliases.stream().map(PropertyName::getSimpleName).toList());
+    }
+
+    /** Adds the declarations that refuse or drop a part of what the class writes. */
+    private String annotateReading(String shape, BeanPropertyDefinition property) {
+        AnnotationIntrospector introspector = readConfig.getAnnotationIntrospector();
+        AnnotatedMember mutator = Objects.requireNonNullElse(property.getMutator(), property.getPrimaryMember());
+        JsonSetter.Value setter = JsonSetter.Value.merge(
+                JsonSetter.Value.merge(
+                        readConfig.getDefaultSetterInfo(),
+                        readConfig
+                                .getConfigOverride(property.getRawPrimaryType())
+                                .getSetterInfo()),
+                introspector.findSetterInfo(mutator));
+        if (setter.getValueNulls() == Nulls.FAIL
+                && !property.getRawPrimaryType().isPrimitive()) {
+            // Jackson takes an absent parameter of a constructor for null.
+            shape = annotateIfPresent(
+                    shape,
+                    property.hasConstructorParameter() ? FormatAnnotations.MANDATORY : LOSS_PREFIX + "nulls",
+                    "FAIL");
+        }
+        Nulls contentNulls = setter.getContentNulls();
+        if (property.getPrimaryType().isContainerType() && (contentNulls == Nulls.FAIL || contentNulls == Nulls.SKIP)) {
+            shape = annotateIfPresent(shape, LOSS_PREFIX + "content-nulls", contentNulls.name());
+        }
+        boolean isReadOnly = introspector.findPropertyAccess(property.getPrimaryMember()) == Access.READ_ONLY;
+        return annotateIfPresent(shape, LOSS_PREFIX + "access", isReadOnly ? Access.READ_ONLY.name() : "");
     }
 
     /** {@code member} is the property that has {@code type}, or has it as its content. */
@@ -98,7 +139,10 @@ final class JsonRepresentation {
         if (isKey && format.hasShape()) {
             shape = annotateIfPresent(shape, "shape", format.getShape().name());
         }
+        shape = annotateIfPresent(
+                shape, "class-annotations", OtherAnnotations.describeAnnotations(description.getClassInfo(), isKey));
         if (type.isContainerType()) {
+            shape = annotateContainer(shape, type, format, member);
             return type.isTypeOrSubTypeOf(Set.class) ? annotateIfPresent(shape, FormatAnnotations.SET, "true") : shape;
         } else if (TimeDeserializer.isTimeClass(type.getRawClass())
                 || type.getRawClass().getPackageName().equals("java.time")) {
@@ -109,7 +153,35 @@ final class JsonRepresentation {
             return shape;
         }
         shape = annotateClass(shape, type, format);
+        BeanDescription bean = config.introspect(type);
+        AnnotatedMember keyAccessor = bean.findJsonKeyAccessor();
+        shape = annotateIfPresent(shape, "map-key", keyAccessor == null ? "" : keyAccessor.getName());
+        shape = annotateIfPresent(shape, "any-getter", isKey && bean.findAnyGetter() != null ? "true" : "");
         return isKey ? annotateIfPresent(shape, "ignored", describeIgnoredProperties(type, member)) : shape;
+    }
+
+    private String annotateContainer(String shape, JavaType type, Value format, @Nullable AnnotatedMember member) {
+        if (!type.isMapLikeType()) {
+            boolean isUnwrapped = Objects.requireNonNullElse(
+                    format.getFeature(Feature.WRITE_SINGLE_ELEM_ARRAYS_UNWRAPPED),
+                    config.isEnabled(SerializationFeature.WRITE_SINGLE_ELEM_ARRAYS_UNWRAPPED));
+            return annotateIfPresent(shape, "single-element", isUnwrapped ? "unwrapped" : "");
+        } else if (member == null) {
+            return shape;
+        }
+        AnnotationIntrospector introspector = config.getAnnotationIntrospector();
+        Set<String> ignoredKeys =
+                introspector.findPropertyIgnoralByName(config, member).getIgnored();
+        Set<String> includedKeys =
+                introspector.findPropertyInclusionByName(config, member).getIncluded();
+        String prefix = isKey ? "" : LOSS_PREFIX;
+        shape = annotateIfPresent(shape, prefix + "ignored-keys", String.join("+", new TreeSet<>(ignoredKeys)));
+        shape = annotateIfPresent(
+                shape, prefix + "included-keys", includedKeys == null ? "" : new TreeSet<>(includedKeys).toString());
+        return annotateIfPresent(
+                shape,
+                "sorted",
+                isKey ? Objects.toString(format.getFeature(Feature.WRITE_SORTED_MAP_ENTRIES), "") : "");
     }
 
     String annotateTypeName(String shape, String typeName, @Nullable List<String> otherTypeIds) {
@@ -200,6 +272,14 @@ final class JsonRepresentation {
         if (isKey) {
             shape = annotateIfPresent(
                     shape, "zone-id", Objects.toString(format.getFeature(Feature.WRITE_DATES_WITH_ZONE_ID), ""));
+        }
+        boolean adjustsZone = Objects.requireNonNullElse(
+                format.getFeature(Feature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE),
+                readConfig.isEnabled(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE));
+        if (!isKey
+                && adjustsZone
+                && (type.hasRawClass(OffsetDateTime.class) || type.hasRawClass(ZonedDateTime.class))) {
+            shape = annotateIfPresent(shape, LOSS_PREFIX + "offset", "ADJUST_DATES_TO_CONTEXT_TIME_ZONE");
         }
         boolean isNumeric = format.hasShape()
                 ? format.getShape() != Shape.STRING

@@ -51,7 +51,8 @@ final class JsonShape {
     }
 
     static String describeAnnotatedType(ObjectMapper mapper, Class<?> valueClass, boolean isKey) {
-        var representation = new JsonRepresentation(mapper.getSerializationConfig(), isKey);
+        var representation =
+                new JsonRepresentation(mapper.getSerializationConfig(), mapper.getDeserializationConfig(), isKey);
         return representation.annotateRoot(
                 new JsonShape(mapper, representation).describeShape(mapper.constructType(valueClass), null));
     }

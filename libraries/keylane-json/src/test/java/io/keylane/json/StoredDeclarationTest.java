@@ -4,17 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat.Feature;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonRawValue;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.KeyFormats;
 import io.keylane.api.serialization.Serializer;
+import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Jackson annotations that determine the bytes of stored keys and values. */
 class StoredDeclarationTest {
@@ -119,6 +131,80 @@ class StoredDeclarationTest {
 
         assertThat(findConflict(Totals.class, Merged.class)).contains("[count, amount]");
         assertThat(findConflict(Totals.class, Aliased.class)).isNull();
+    }
+
+    record Plain(String note, List<String> tags, Map<String, Long> totals, OffsetDateTime time) {}
+
+    static Stream<Class<?>> listChangesOfBytes() {
+        @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+        record Identified(String note, List<String> tags, Map<String, Long> totals, OffsetDateTime time) {}
+        record Raw(@JsonRawValue String note, List<String> tags, Map<String, Long> totals, OffsetDateTime time) {}
+        record Single(
+                String note,
+
+                @com.fasterxml.jackson.annotation.JsonFormat(with = Feature.WRITE_SINGLE_ELEM_ARRAYS_UNWRAPPED)
+                List<String> tags,
+
+                Map<String, Long> totals,
+                OffsetDateTime time) {}
+        record Filtered(
+                String note,
+                List<String> tags,
+                @JsonIgnoreProperties("a") Map<String, Long> totals,
+                OffsetDateTime time) {}
+        return Stream.of(Identified.class, Raw.class, Single.class, Filtered.class);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listChangesOfBytes")
+    void refusesAnnotationThatChangesTheBytes(Class<?> changedClass) {
+        assertThat(areEquivalentKeys(Plain.class, changedClass)).isFalse();
+        assertThat(findConflict(Plain.class, changedClass)).isNotNull();
+    }
+
+    static Stream<Class<?>> listChangesOfReading() {
+        record NonNull(
+                @JsonSetter(nulls = Nulls.FAIL) String note,
+                List<String> tags,
+                Map<String, Long> totals,
+                OffsetDateTime time) {}
+        record Dense(
+                String note,
+                @JsonSetter(contentNulls = Nulls.SKIP) List<String> tags,
+                Map<String, Long> totals,
+                OffsetDateTime time) {}
+        record Unread(
+                @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+                String note,
+
+                List<String> tags,
+                Map<String, Long> totals,
+                OffsetDateTime time) {}
+        record Adjusted(
+                String note,
+                List<String> tags,
+                Map<String, Long> totals,
+
+                @com.fasterxml.jackson.annotation.JsonFormat(with = Feature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+                OffsetDateTime time) {}
+        record Extended(
+                @JsonSetter(nulls = Nulls.FAIL) Long count,
+                String note,
+                List<String> tags,
+                Map<String, Long> totals,
+                OffsetDateTime time) {}
+        return Stream.of(NonNull.class, Dense.class, Unread.class, Adjusted.class, Extended.class);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listChangesOfReading")
+    void refusesToAddButNotToRemoveAnnotationThatLosesStoredData(Class<?> changedClass) {
+        assertThat(findConflict(Plain.class, changedClass)).isNotNull();
+        assertThat(findConflict(changedClass, Plain.class)).isNull();
+        assertThat(FormatEvolution.findConflict(
+                        JsonFormat.forClass(changedClass).getFormat(),
+                        JsonFormat.forClass(changedClass).getValueFormat()))
+                .isNull();
     }
 
     private static String findConflict(Class<?> storedClass, Class<?> declaredClass) {

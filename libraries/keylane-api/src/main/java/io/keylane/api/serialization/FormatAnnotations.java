@@ -24,6 +24,12 @@ public final class FormatAnnotations {
     /** Marks a collection that drops repeated elements. It may be removed, but not added. */
     public static final String SET = "set";
 
+    /** Begins the name of a declaration that refuses or drops a part of a value. It may be removed, but not added. */
+    public static final String LOSS_PREFIX = "restricted-";
+
+    /** Marks a field that may be neither null nor absent, so it cannot be added either. */
+    public static final String MANDATORY = LOSS_PREFIX + "presence";
+
     /** Its constants are the stored field names that a declared field also reads. */
     public static final String ALIASES = "aliases";
 
@@ -144,7 +150,8 @@ public final class FormatAnnotations {
         Set<String> names = new TreeSet<>(stored.values.keySet());
         names.addAll(declared.values.keySet());
         names.removeAll(declared.values.containsKey(SET) ? Set.of(ALIASES, ONEOF) : Set.of(ALIASES, ONEOF, SET));
-        names.remove(TYPE_IDS);
+        names.removeIf(
+                name -> name.equals(TYPE_IDS) || (name.startsWith(LOSS_PREFIX) && !declared.values.containsKey(name)));
         names.forEach(name -> checkValue(stored, declared, name, path));
     }
 
@@ -189,7 +196,9 @@ public final class FormatAnnotations {
             Layout field = declared.children().get(index);
             int storedIndex = stored.names().indexOf(name);
             checkSingleSource(stored, declared, index, prefix + name);
-            if (storedIndex < 0) {
+            if (storedIndex < 0 && AnnotatedType.unwrapType(field).values.containsKey(MANDATORY)) {
+                throw Conversion.createConflict(prefix + name, "is absent from stored values, so it must accept null");
+            } else if (storedIndex < 0) {
                 checkAliases(stored, declared, field, prefix + name);
                 continue;
             }
