@@ -11,7 +11,7 @@
 | Accept a primitive that is not 0 | It refuses `{"euros":0}`, and accepts an initial value that hides a missing field. |
 | Accept any missing primitive beside a setter without a field | One unrelated setter would turn the check off. |
 
-A primitive that a constructor fills, and that also has a setter, still needs `@JsonSetter(nulls = SKIP)`.
+A primitive that a constructor fills beside its setter, or whose class has `@JsonIdentityInfo`, still needs `@JsonSetter(nulls = SKIP)`.
 
 **Test.** `WrittenInputTest`.
 
