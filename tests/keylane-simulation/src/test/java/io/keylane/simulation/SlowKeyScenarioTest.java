@@ -76,6 +76,24 @@ class SlowKeyScenarioTest {
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(2);
     }
 
+    /** A queue of up to 4 s is drained, and a longer one is rolled back. */
+    @ParameterizedTest(name = "slowRecordCount={0}")
+    @CsvSource({"20,1", "23,2", "26,2", "29,2"})
+    void limitsCheckpointDelayOfBurstNearRollbackThreshold(int slowRecordCount, int expectedAttempt) {
+        startWorkers(1);
+        appendRecords(cluster.input, 4000, "fast");
+        for (int index = 0; index < slowRecordCount; index++) {
+            cluster.input.appendRecord(0, new CustomJobCluster.Event("slow", 0, ""));
+        }
+        cluster.runUntil(() -> cluster.input.countUnreadOffsets() == 0);
+
+        while (cluster.countCommittedRecords() < 4000 + slowRecordCount) {
+            waitForProgress(Duration.ofMillis(4500));
+        }
+
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(expectedAttempt);
+    }
+
     /** Gives 5% of the records of each partition to {@code frequentKey}. */
     private static void appendRecords(InputLog<CustomJobCluster.Event> input, int recordCount, String frequentKey) {
         for (int index = 0; index < recordCount; index++) {

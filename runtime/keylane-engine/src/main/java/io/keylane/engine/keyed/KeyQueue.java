@@ -93,6 +93,13 @@ final class KeyQueue {
         lastRecord = record;
     }
 
+    /** Returns whether there are blocked records, and the first and the last belong to the same epoch. */
+    boolean hasSingleEpoch() {
+        return firstRecord != null
+                && lastRecord != null
+                && firstRecord.epoch.getNumber() == lastRecord.epoch.getNumber();
+    }
+
     boolean hasFlow(int flowIndex) {
         return (flowMask & (1L << flowIndex)) != 0;
     }

@@ -54,6 +54,7 @@ final class SlowKeys {
             long startNanos,
             long keyAddedCount,
             long keyFinishedCount,
+            int queuedRecordCount,
             long[] flowAddedCounts,
             boolean isCall,
             @Nullable Overload overload) {}
@@ -89,6 +90,7 @@ final class SlowKeys {
                     clock.getAsLong(),
                     queue.addedCount,
                     queue.startedCount,
+                    countQueuedRecords(queue),
                     flowAddedCounts.clone(),
                     isCall,
                     overload));
@@ -139,14 +141,23 @@ final class SlowKeys {
 
     /** Returns the overload that a new wait continues or starts, and reports one that has lasted. */
     private @Nullable Overload checkOverload(KeyQueue queue, ArrayDeque<Wait> waits) {
-        // A rollback would not shorten a queue of timers: they have a bound, or one record has set them.
-        int recordCount = queue.getLength() - queue.getTimerCount();
-        double drainNanos = recordCount / computeRecordsPerNano(queue, waits.getFirst());
+        boolean isCall = waits.getLast().isCall();
+        int recordCount = countQueuedRecords(queue);
+        double rateFactor = 1;
+        if (isCall && queue.hasSingleEpoch()) {
+            // That epoch's checkpoint also waits for the calls that end during this measurement.
+            for (Wait wait : waits) {
+                recordCount = Math.max(recordCount, wait.queuedRecordCount());
+            }
+            // The rate includes the running record, which would overstate that of so few records by up to half.
+            long finishedCount = countFinishedRecords(queue, waits.getFirst());
+            rateFactor = finishedCount > 2 ? (finishedCount - 1.0) / finishedCount : 1;
+        }
+        double drainNanos = recordCount / (rateFactor * computeRecordsPerNano(queue, waits.getFirst()));
 
-        int minLength = waits.getLast().isCall() ? 0 : MIN_OVERLOAD_READ_COUNT;
         if (drainNanos < OVERLOAD_DRAIN_NANOS
-                || recordCount <= minLength
-                || recordCount < OVERLOAD_FACTOR * computeMaxLength(queue, waits)) {
+                || recordCount <= (isCall ? 0 : MIN_OVERLOAD_READ_COUNT)
+                || recordCount < OVERLOAD_FACTOR * rateFactor * computeMaxLength(queue, waits)) {
             return null;
         }
         Overload previous = waits.getLast().overload();
@@ -159,6 +170,11 @@ final class SlowKeys {
                     queue.listBlockedRecords(MAX_REPORTED_RECORDS_PER_PARTITION), recordCount, (long) drainNanos);
         }
         return new Overload(previous.startNanos(), previous.waitCount() + 1);
+    }
+
+    /** A rollback would not shorten a queue of timers: they have a bound, or one record has set them. */
+    private static int countQueuedRecords(KeyQueue queue) {
+        return queue.getLength() - queue.getTimerCount();
     }
 
     /** Returns the key's share of the records of its flows. */
