@@ -38,8 +38,8 @@ the old registration. The partitions then had no leader, and the coordinator tre
 | Stop the job if a takeover finds such a transaction | Chosen as well. It replaces an endless wait with the cause, and keeps an aborted transaction from being committed by the next one. |
 
 If the producer's next transaction on such a partition aborts, acknowledged output is lost, and no client can prevent it.
-So the guarantees assume a Kafka that writes its markers. The checker's broker now lets its controller fence the old
-registration before the broker starts, which avoids the defect.
+So the guarantees assume a Kafka that writes its markers. The checker's broker then let its controller fence the old
+registration before the broker started, which avoided the defect. That is [undone](bug-E-5-broker-settings.md): a takeover now writes omitted markers.
 
 ## A corrupt identity file stopped a node
 

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,6 @@ import java.util.concurrent.Callable;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +21,6 @@ import picocli.CommandLine.Option;
 
 @Command(name = "broker", description = "Runs a KRaft Kafka broker in the foreground, alone or in a cluster.")
 public final class BrokerCommand implements Callable<Integer> {
-    private static final Duration FENCING_TIMEOUT = Duration.ofMillis(100);
-
     @Option(names = "--port", required = true, description = "Client port. The controller uses port + 1.")
     int port;
 
@@ -66,8 +62,6 @@ public final class BrokerCommand implements Callable<Integer> {
         properties.putAll(overrides);
         if (!Files.exists(logDirectory.resolve("meta.properties"))) {
             formatStorage(dataDirectory, properties, clusterId);
-        } else if (brokerAddresses.isEmpty()) {
-            fencePreviousBroker(properties);
         }
         KafkaRaftServer server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
         server.startup();
@@ -99,31 +93,6 @@ public final class BrokerCommand implements Callable<Integer> {
         properties.put("controller.quorum.voters", "1@" + controllerAddress);
         properties.put("log.dirs", logDirectory.toString());
         return properties;
-    }
-
-    /**
-     * Runs the controller alone until it has fenced the registration of the previous process. Otherwise the broker starts
-     * on stale metadata and is fenced while it resends transaction markers, and Kafka 4.4.0 drops the markers of
-     * partitions without a leader.
-     */
-    private static void fencePreviousBroker(Properties brokerProperties) throws Exception {
-        Properties properties = new Properties();
-        properties.putAll(brokerProperties);
-        String controllerAddress =
-                properties.getProperty("controller.quorum.voters").replace("1@", "");
-        properties.remove("advertised.listeners");
-        properties.put("process.roles", "controller");
-        properties.put("listeners", "CONTROLLER://" + controllerAddress);
-        properties.put("broker.session.timeout.ms", Long.toString(FENCING_TIMEOUT.toMillis()));
-        KafkaRaftServer controller = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
-        controller.startup();
-        try (Admin admin = Admin.create(Map.of("bootstrap.controllers", controllerAddress))) {
-            admin.describeMetadataQuorum().quorumInfo().get();
-            // A controller does not tell clients which brokers are fenced.
-            Thread.sleep(FENCING_TIMEOUT.multipliedBy(10).toMillis());
-        } finally {
-            controller.shutdown();
-        }
     }
 
     static void formatStorage(Path dataDirectory, Properties properties, Uuid clusterId) throws IOException {
