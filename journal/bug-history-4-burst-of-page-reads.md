@@ -15,7 +15,7 @@
 A waiting reader can leave an unloaded view in the eviction queue. Its eviction would have removed a newer view of that collection with its recent writes, so a view now removes only itself.
 
 **What remains.** A page has at least one entry, so first scans of collections with elements of many MiB exceed their reservations while they are in flight. Their readers keep them only within the budget.
-A collection a little under half of the heap can still exhaust it when it is decoded.
+A collection a little under half of the heap has [its own fix](bug-flow-5-one-record-exhausts-heap.md).
 
 **Test.** `TaskMemoryTest.holdsEntriesOfFewCollectionsInBurst` and `deadLettersReadOfCollectionThatExceedsHeap`. The property tests draw budgets from one byte on.
 

@@ -20,4 +20,7 @@ Test: `BackpressureScenarioTest.completesCheckpointsDuringChainOfSlowTimers`.
 So some checkpoint waits for the whole chain. The chain is part of the cost of one record, like a loop in its function. Refusing chains above some length would fail jobs that are only slow.
 Records of other keys keep running meanwhile, but their output waits. A function avoids the chain by setting the successor above `getWatermark()`.
 
+**Failed attempt.** Each successor of a timer that had waited joined the open epoch instead of its predecessor's. Checkpoints then kept completing, but 12 of 40 seeds of `TaskPropertyTest` broke P4:
+a checkpoint held a timer below its watermark, or a later timer or record ran before it.
+
 `BackpressureScenarioTest.failsToCompleteCheckpointsDuringChainOfLateTimers` is the expected failure.

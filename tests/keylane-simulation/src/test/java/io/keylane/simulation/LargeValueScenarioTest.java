@@ -2,10 +2,13 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.function.AsyncCall;
+import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.ListState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
@@ -17,6 +20,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,10 +49,7 @@ class LargeValueScenarioTest {
                 millis++) {
             cluster.simulation.runFor(Duration.ofMillis(1));
             assertThat(millis).isLessThan(20_000);
-            assertThat(meters.find("keylane.task.cache.bytes").gauges().stream()
-                            .mapToDouble(Gauge::value)
-                            .sum())
-                    .isLessThan(2.0 * EFFECT_BYTES);
+            assertThat(sumCacheBytes(meters)).isLessThan(2.0 * EFFECT_BYTES);
         }
         cluster.simulation.runFor(Duration.ofSeconds(1));
 
@@ -94,6 +95,27 @@ class LargeValueScenarioTest {
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(2);
     }
 
+    @Test
+    void boundsMemoryOfChainedOperatorBehindSlowOperator() {
+        cluster.function = new DelayedForwarder(Duration.ofMillis(400));
+        cluster.chainedFunction = new AppendingFunction();
+        appendRecords("large-", BURST_COUNT, "write");
+        MeterRegistry meters = startWorker();
+
+        cluster.runUntil(() -> {
+            assertThat(sumCacheBytes(meters)).isLessThan(EFFECT_BYTES);
+            return cluster.getJobRecord() != null && cluster.countCommittedRecords() == BURST_COUNT;
+        });
+
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
+    private static double sumCacheBytes(MeterRegistry meters) {
+        return meters.find("keylane.task.cache.bytes").gauges().stream()
+                .mapToDouble(Gauge::value)
+                .sum();
+    }
+
     private MeterRegistry startWorker() {
         return cluster.startWorker(
                 "worker-0",
@@ -104,6 +126,51 @@ class LargeValueScenarioTest {
         IntStream.range(0, recordCount)
                 .forEach(
                         index -> cluster.input.appendRecord(0, new CustomJobCluster.Event(keyPrefix + index, 0, text)));
+    }
+
+    private final class DelayedForwarder implements KeyedFunction<String, CustomJobCluster.Event, String> {
+        private final AsyncCall<String, String> call;
+
+        DelayedForwarder(Duration callTime) {
+            call = new AsyncCall<>(
+                    "service",
+                    request -> {
+                        CompletableFuture<String> response = new CompletableFuture<>();
+                        cluster.simulation.schedule(callTime.toNanos(), () -> response.complete(request));
+                        return response;
+                    },
+                    Duration.ofSeconds(1),
+                    10_000);
+        }
+
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<String> processRecord(String key, CustomJobCluster.Event event, StateReader reader) {
+            return context -> {
+                CallFuture<String> response = context.callAsync(call, event.text());
+                context.continueWith(next -> next.emit(response.get()));
+            };
+        }
+    }
+
+    private static final class AppendingFunction implements KeyedFunction<String, CustomJobCluster.Event, String> {
+        private static final ListState<byte[]> VALUES = ListState.declare("values", Serializers.BYTES);
+
+        @Override
+        public List<State<?>> getStates() {
+            return List.of(VALUES);
+        }
+
+        @Override
+        public Callback<String> processRecord(String key, CustomJobCluster.Event event, StateReader reader) {
+            return context -> {
+                context.append(VALUES, new byte[VALUE_BYTES]);
+            };
+        }
     }
 
     private static final class SizedValues implements KeyedFunction<String, CustomJobCluster.Event, String> {

@@ -85,7 +85,7 @@ public class TrackerBenchmark extends EngineBenchmark {
             timers,
             client,
             services,
-            new OutboxTarget(),
+            new OutboxTarget(Long.MAX_VALUE),
             new KeyMonitor(System::nanoTime, Long.MAX_VALUE, 2, (records, queueLength, drainNanos) -> {}),
             new InputFlows(1, 1, () -> new FlowController(1, 1, new DrainBudget(1, 0), 1, 0)),
             Long.MAX_VALUE,

@@ -213,7 +213,11 @@ final class ChainedTask implements TaskInput {
 
         @Override
         public void receiveBarrier(long epoch) {
-            callFragments(() -> inputs.get(index).deliverEpoch(epoch, fragments.get(index + 1)));
+            callFragments(() -> {
+                inputs.get(index).deliverEpoch(epoch, fragments.get(index + 1));
+                credits.receiveBarrier(index);
+                credits.updateFragments(fragments);
+            });
         }
 
         @Override
@@ -299,7 +303,8 @@ final class ChainedTask implements TaskInput {
                 sentWatermark = WatermarkEncoding.encodeDelayed(drained.watermark(), outputDelayMillis);
             }
             List<ExchangeMessage.RecordChunk> chunks = router.takeChunks(index + 1, drained.epoch());
-            chunks.forEach(chunk -> credits.addCredit(index, -PendingBytes.countChunk(chunk)));
+            credits.sendEpoch(
+                    index, chunks.stream().mapToLong(PendingBytes::countChunk).sum());
             listeners.get(index).emitOutput(drained.epoch(), chunks, sentWatermark, idleLimit, true);
             credits.updateFragments(fragments);
         }

@@ -1,6 +1,8 @@
 package io.keylane.engine.chain;
 
 import io.keylane.engine.task.Task;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -9,16 +11,45 @@ import java.util.List;
  * and timers can wait. A fragment gets the credit of its own exchange, or the input for which the next fragment has credit if
  * that is less.
  *
+ * <p>Records use the credit of the next exchange only when their fragment has drained. Until then, each further epoch would get the
+ * same credit again. So a fragment's epochs that have not passed the next fragment may have twice that credit in all.
+ *
  * <p>Thread ownership: the task's loop.
  */
 final class FragmentCredits {
     private final long[] exchangeCreditBytes;
     private final long[] fragmentCreditBytes;
 
+    /** For each exchange but the last, the bytes of each sent epoch whose barrier has not arrived from the next exchange. */
+    private final List<ArrayDeque<Long>> sentEpochBytes = new ArrayList<>();
+
+    private final long[] inFlightBytes;
+
     FragmentCredits(int exchangeCount, long initialCreditBytes) {
         exchangeCreditBytes = new long[exchangeCount];
         Arrays.fill(exchangeCreditBytes, initialCreditBytes);
         fragmentCreditBytes = exchangeCreditBytes.clone();
+        inFlightBytes = new long[exchangeCount];
+        while (sentEpochBytes.size() < exchangeCount - 1) {
+            sentEpochBytes.add(new ArrayDeque<>());
+        }
+    }
+
+    /** Must be called for each epoch of each exchange. */
+    void sendEpoch(int exchangeIndex, long byteCount) {
+        addCredit(exchangeIndex, -byteCount);
+        if (exchangeIndex < sentEpochBytes.size()) {
+            sentEpochBytes.get(exchangeIndex).addLast(byteCount);
+            inFlightBytes[exchangeIndex] += byteCount;
+        }
+    }
+
+    /** An aligned barrier shows that all tasks have drained the fragment before {@code exchangeIndex}. */
+    void receiveBarrier(int exchangeIndex) {
+        if (exchangeIndex > 0) {
+            inFlightBytes[exchangeIndex - 1] -=
+                    sentEpochBytes.get(exchangeIndex - 1).removeFirst();
+        }
     }
 
     /** {@code byteCount} is negative if credit is used or withdrawn. */
@@ -29,7 +60,8 @@ final class FragmentCredits {
     void updateFragments(List<Task> fragments) {
         long inputCreditBytes = Long.MAX_VALUE;
         for (int index = exchangeCreditBytes.length - 1; index >= 0; index--) {
-            long creditBytes = Math.min(exchangeCreditBytes[index], inputCreditBytes);
+            long excessBytes = Math.max(0, inFlightBytes[index] - Math.max(0, inputCreditBytes));
+            long creditBytes = Math.min(exchangeCreditBytes[index], inputCreditBytes - excessBytes);
             fragments.get(index).grantOutputCredit(0, creditBytes - fragmentCreditBytes[index]);
             fragmentCreditBytes[index] = creditBytes;
             inputCreditBytes = fragments.get(index).computeInputCredit(creditBytes);

@@ -3,6 +3,7 @@ package io.keylane.engine.collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the scans that a task has in flight, and the entries that its invocations have collected from them.
@@ -12,7 +13,8 @@ import java.util.TreeMap;
  * <p>Invariants:
  *
  * <ul>
- *   <li>The oldest reservation never waits. Its invocation owns its key and depends on no other, so all waits end.
+ *   <li>The oldest reservation waits only for the {@link LargeReadPermit}, whose holder never waits. Its invocation owns its
+ *       key and depends on no other, so all waits end.
  *   <li>A reservation waits only while the budget is exhausted.
  * </ul>
  */
@@ -23,6 +25,16 @@ public final class ScanBudget {
     private final TreeMap<Long, Waiter> waitersBySequence = new TreeMap<>();
     private long usedBytes;
     private long nextSequence;
+    private @Nullable PermitAccess permitAccess;
+
+    /** The reservation that has requested the permit. */
+    private @Nullable Reservation largeReservation;
+
+    /**
+     * @param minBytes the entries of one reservation that need the permit
+     * @param onChange must lead to {@link #admitWaiters} on the task's loop; any thread may call it
+     */
+    public record PermitAccess(LargeReadPermit permit, int attempt, long minBytes, Runnable onChange) {}
 
     private record Waiter(Reservation reservation, Runnable onAdmitted) {}
 
@@ -48,6 +60,9 @@ public final class ScanBudget {
         /** Releases everything. The reservation must not be waiting. Other readers may continue within this call. */
         public void release() {
             reservations.remove(this);
+            if (largeReservation == this) {
+                releasePermit();
+            }
             retainBytes(0);
         }
 
@@ -60,6 +75,10 @@ public final class ScanBudget {
 
         void addScannedBytes(long byteCount) {
             scannedBytes += byteCount;
+            if (largeReservation == this && permitAccess != null && byteCount > 0) {
+                // The cache must shrink as the entries grow.
+                permitAccess.onChange().run();
+            }
         }
 
         /** Takes a position in the order of the reservations, unless this has one. */
@@ -72,7 +91,15 @@ public final class ScanBudget {
 
         /** Returns whether the holder may take loaded entries, or start a scan. */
         boolean isAdmitted() {
-            return hasFreeBytes() || reservations.iterator().next() == this;
+            return hasFreeBytes() || (reservations.iterator().next() == this && mayGrow());
+        }
+
+        private boolean mayGrow() {
+            if (permitAccess == null || heldBytes < permitAccess.minBytes()) {
+                return true;
+            }
+            largeReservation = this;
+            return permitAccess.permit().tryAcquire(ScanBudget.this, permitAccess.attempt(), permitAccess.onChange());
         }
 
         void awaitAdmission(Runnable onAdmitted) {
@@ -84,6 +111,24 @@ public final class ScanBudget {
     public ScanBudget(long maxBytes, long maxPageBytes) {
         this.maxBytes = maxBytes;
         this.maxPageBytes = maxPageBytes;
+    }
+
+    /** Makes this task take turns with the worker's others for large pages. */
+    public void setPermitAccess(PermitAccess access) {
+        permitAccess = access;
+    }
+
+    /** Must also be called when the task closes. */
+    public void releasePermit() {
+        largeReservation = null;
+        if (permitAccess != null) {
+            permitAccess.permit().release(this);
+        }
+    }
+
+    /** Returns the memory of the entries for which the task has requested the permit. */
+    public long getLargeReadBytes() {
+        return largeReservation == null ? 0 : largeReservation.heldBytes;
     }
 
     public Reservation createReservation() {
@@ -103,7 +148,7 @@ public final class ScanBudget {
         usedBytes += byteCount;
     }
 
-    void admitWaiters() {
+    public void admitWaiters() {
         while (!waitersBySequence.isEmpty()
                 && waitersBySequence.firstEntry().getValue().reservation().isAdmitted()) {
             waitersBySequence.pollFirstEntry().getValue().onAdmitted().run();

@@ -17,7 +17,7 @@ public final class Epoch {
     private final long number;
     private final DirtyEntries dirtyEntries;
     private final TimerChanges timerChanges;
-    private final ByteWriter outbox;
+    private ByteWriter outbox;
     private @Nullable Epoch next;
     private @Nullable TimerCursor endCursor;
     private List<SourcePosition> positions = List.of();
@@ -46,6 +46,13 @@ public final class Epoch {
 
     public ByteWriter getOutbox() {
         return outbox;
+    }
+
+    /** Returns the outbox, and keeps no reference to it. */
+    ByteWriter takeOutbox() {
+        ByteWriter writer = outbox;
+        outbox = new ByteWriter(0);
+        return writer;
     }
 
     /** Returns a position above all earlier ones of this epoch, and above all of earlier epochs in any attempt. */

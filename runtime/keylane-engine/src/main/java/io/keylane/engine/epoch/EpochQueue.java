@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class EpochQueue {
     private static final byte[] NO_BYTES = {};
     private static final int MAX_REUSED_WRITER_BYTES = 256 << 10;
+    private static final int MAX_REUSED_OUTBOX_BYTES = 8 << 20;
 
     /** A smaller epoch does not justify a second pass over its entries. */
     private static final int MIN_PRESIZED_EPOCH_BYTES = 8 << 20;
@@ -165,9 +166,7 @@ public final class EpochQueue {
             cache.countDirtyBytes(epoch.getDirtyEntries()).forEach(this::presizeShardWriter);
         }
         stagedEntryCount += cache.copyDirtyEntries(epoch.getDirtyEntries(), this::getShardWriter);
-        byte[] outbox = outboxFilter.apply(epoch.getOutbox().toByteArray());
-        spareOutbox = epoch.getOutbox();
-        spareOutbox.truncate(0);
+        byte[] outbox = outboxFilter.apply(takeOutput(epoch));
 
         List<StorageMessage.Segment> segments = new ArrayList<>(shards.length);
         for (int shard : shards) {
@@ -175,6 +174,14 @@ public final class EpochQueue {
         }
         listener.handleDrainedEpoch(
                 epoch, Math.min(epoch.getEndCursor().watermark(), maxWatermark.getAsLong()), segments, outbox);
+    }
+
+    private byte[] takeOutput(Epoch epoch) {
+        ByteWriter writer = epoch.takeOutbox();
+        byte[] output = writer.toByteArray();
+        writer.truncate(0);
+        spareOutbox = writer.getArray().length > MAX_REUSED_OUTBOX_BYTES ? null : writer;
+        return output;
     }
 
     private ByteWriter getShardWriter(int shard) {

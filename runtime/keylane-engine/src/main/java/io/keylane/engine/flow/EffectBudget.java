@@ -1,6 +1,7 @@
 package io.keylane.engine.flow;
 
 import io.keylane.api.Limits;
+import io.keylane.engine.collection.LargeReadPermit;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -16,6 +17,7 @@ public final class EffectBudget {
     private final long maxBytes;
     private final long heapBytes;
     private final int taskCount;
+    private final LargeReadPermit largeReadPermit = new LargeReadPermit();
     private final AtomicLong usedBytes = new AtomicLong();
 
     public EffectBudget(long maxBytes, int taskCount) {
@@ -47,7 +49,16 @@ public final class EffectBudget {
         return Math.min(Segment.MAX_ENTRIES_BYTES, heapBytes / 4);
     }
 
-    /** Returns the most memory for the entries of one page request, which its callback decodes into a second copy. */
+    /** Returns the most output of one record. The outbox, its compression and a message each hold a copy. */
+    public long getMaxOutputBytes() {
+        return heapBytes / 6;
+    }
+
+    public LargeReadPermit getLargeReadPermit() {
+        return largeReadPermit;
+    }
+
+    /** Returns the most memory for the entries of the pages that one callback receives. */
     public long getMaxPageBytes() {
         return heapBytes / 2;
     }

@@ -215,6 +215,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     public void emit(Object record) {
         if (!getInvocation().isShadow) {
             getInvocation().key.operator.output.emit(record);
+            SizeLimits.checkOutputSize(getWriteSet().output.getSize());
         }
     }
 
@@ -222,6 +223,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     public <S> void emit(SideOutput<S> tag, S record) {
         if (!getInvocation().isShadow) {
             getInvocation().key.operator.output.emit(tag, record);
+            SizeLimits.checkOutputSize(getWriteSet().output.getSize());
         }
     }
 

@@ -25,6 +25,7 @@ final class DeferredWork implements Callback<Object> {
     private final List<PendingClear> clears = new ArrayList<>(0);
     private ScanBudget.@Nullable Reservation reservation;
     private int completePageCount;
+    private long completePageBytes;
     private int runningCallCount;
     private @Nullable Callback<Object> nextCallback;
 
@@ -137,20 +138,20 @@ final class DeferredWork implements Callback<Object> {
             return true;
         }
         for (; completePageCount < pageReads.size(); completePageCount++) {
-            if (!pageReads.get(completePageCount).readEntries(invocation.expiryWatermark, this::finishWait)) {
+            if (!pageReads
+                    .get(completePageCount)
+                    .readEntries(invocation.expiryWatermark, completePageBytes, this::finishWait)) {
                 invocation.outstandingReadCount++;
                 return false;
             }
+            completePageBytes += pageReads.get(completePageCount).getEntryBytes();
         }
-        long entryBytes = 0;
-        for (PageRead<?, ?> read : pageReads) {
-            entryBytes += read.getEntryBytes();
-            read.releaseBytes();
-        }
-        getReservation().retainBytes(entryBytes);
+        pageReads.forEach(PageRead::releaseBytes);
+        getReservation().retainBytes(completePageBytes);
         loader.reportFetchedBytes(invocation, getReservation().takeScannedBytes());
         pageReads.clear();
         completePageCount = 0;
+        completePageBytes = 0;
         return true;
     }
 

@@ -98,6 +98,7 @@ final class FunctionRunner {
             invocation.callback = null;
         } finally {
             context.bind(null, null);
+            outboxTarget.clearWriter();
             loader.setRunningInvocation(null);
         }
     }

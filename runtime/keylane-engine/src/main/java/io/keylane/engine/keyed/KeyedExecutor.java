@@ -77,7 +77,7 @@ public final class KeyedExecutor implements TimerExecutor {
          */
         default void handleLargeValue(Invocation invocation, long valueBytes, long fetchedBytes) {}
 
-        /** With {@code invocation}, its epoch has written too much to one key group. The attempt ends next. */
+        /** With {@code invocation}, its epoch has written too much to one key group, or emitted too much. The attempt ends next. */
         default void handleOversizedSegment(Invocation invocation) {}
     }
 
@@ -397,6 +397,21 @@ public final class KeyedExecutor implements TimerExecutor {
         }
     }
 
+    /** Like {@link #checkSegmentSize}. The outbox is a part of the segment of the task's lowest key group. */
+    private void checkOutboxSize(Invocation invocation) {
+        int outboxBytes = invocation.epoch.getOutbox().getSize();
+        long maxBytes = SizeLimits.MAX_OUTPUT_BYTES
+                - Math.min(
+                        Segment.MAX_ENTRIES_BYTES,
+                        invocation.epoch.getDirtyEntries().getByteCount());
+        if (outboxBytes > maxBytes) {
+            listener.handleOversizedSegment(invocation);
+            throw invocation.locateException(new IllegalArgumentException(
+                    "The records of one task and checkpoint emit outputBytes=%d, above the limit of %d"
+                            .formatted(outboxBytes, maxBytes)));
+        }
+    }
+
     private void registerQueue(KeyQueue queue) {
         queue.isRegistered = true;
         queues.put(queue.key, queue);
@@ -551,6 +566,7 @@ public final class KeyedExecutor implements TimerExecutor {
         writeSet.clear();
         if (effectBytes >= MIN_SEGMENT_CHECK_BYTES) {
             checkSegmentSize(invocation);
+            checkOutboxSize(invocation);
         }
         if (spareWriteSet.getCapacity() > MAX_REUSED_WRITE_SET_BYTES) {
             spareWriteSet = new WriteSet();

@@ -1,14 +1,31 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.flow.PendingBytes;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the sinks of a task which buffer belongs to the record or timer that is running. */
 public final class OutboxTarget {
-    private ByteWriter writer = new ByteWriter(0);
+    /** A third of the heap size of a pending record. The limit allows for three copies of the output. */
+    private static final int ROUTED_OVERHEAD_BYTES = PendingBytes.RECORD_OVERHEAD_BYTES / 3;
+
+    private final long maxOutputBytes;
+    private final ByteWriter emptyWriter = new ByteWriter(0);
+    private ByteWriter writer = emptyWriter;
+
+    /** The size of {@code writer} before the running record. */
+    private int startSize;
+
+    private long routedBytes;
     private @Nullable Invocation invocation;
+
+    /** {@code maxOutputBytes} limits the output of one record. */
+    public OutboxTarget(long maxOutputBytes) {
+        this.maxOutputBytes = maxOutputBytes;
+    }
 
     public void setWriter(ByteWriter outboxWriter) {
         if (writer != outboxWriter) {
@@ -19,6 +36,24 @@ public final class OutboxTarget {
 
     void setInvocation(Invocation runningInvocation) {
         invocation = runningInvocation;
+        startSize = 0;
+        routedBytes = 0;
+    }
+
+    /** Lets the collector free the buffer of the last callback. */
+    void clearWriter() {
+        setWriter(emptyWriter);
+    }
+
+    public void beginSourceRecord() {
+        startSize = writer.getSize();
+        routedBytes = 0;
+    }
+
+    /** Counts a record that the running source record has sent to a keyed operator. */
+    public void addRoutedRecord(int serializedBytes) {
+        routedBytes += ROUTED_OVERHEAD_BYTES + serializedBytes;
+        checkOutputMemory();
     }
 
     /** Returns the record or timer whose callback is running. */
@@ -42,5 +77,15 @@ public final class OutboxTarget {
             writer.truncate(oldSize);
             throw exception;
         }
+        if (invocation == null && writer.getSize() > SizeLimits.MAX_OUTPUT_BYTES) {
+            throw new UnattributedException(new IllegalStateException(
+                    "The records of one task and checkpoint emit outputBytes=%d, above the limit of %d"
+                            .formatted(writer.getSize(), SizeLimits.MAX_OUTPUT_BYTES)));
+        }
+        checkOutputMemory();
+    }
+
+    private void checkOutputMemory() {
+        SizeLimits.checkOutputMemory(writer.getSize() - startSize + routedBytes, maxOutputBytes);
     }
 }

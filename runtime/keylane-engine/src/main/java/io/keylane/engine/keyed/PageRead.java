@@ -8,6 +8,7 @@ import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
 import io.keylane.api.state.PageRequest;
+import io.keylane.api.state.State;
 import io.keylane.engine.collection.Cell;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.collection.CollectionId;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A requested page. It is the stored entries once the invocation owns its key, under its writes before the request. */
 final class PageRead<V, E> implements CollectionFuture<Page<E>> {
+    /** Above this fraction of the limit, elements are decoded only once, so that their entries can be released. */
+    private static final int LARGE_PAGE_DIVISOR = 4;
+
+    private static final Cell RELEASED_CELL = new Cell(new byte[0], State.NO_EXPIRY);
+
     private final Invocation invocation;
     private final StateLoader loader;
     private final CollectionState<V, E> state;
@@ -47,7 +53,13 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     private long entryBytes;
 
     private final ScanBudget.Reservation reservation;
-    private final long maxEntryBytes;
+    /** What the earlier pages of the same callback leave of the limit. */
+    private long maxEntryBytes;
+
+    private final long maxPageBytes;
+
+    /** The decoded elements of a page that is too large for two copies. Each replaces its entry. */
+    private final List<E> largePageElements = new ArrayList<>();
 
     /** Starts to prefetch. {@code writeSet} is null in a function's body. */
     PageRead(
@@ -62,7 +74,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         this.invocation = invocation;
         this.loader = loader;
         this.reservation = reservation;
-        maxEntryBytes = collections.getScanBudget().getMaxPageBytes();
+        maxPageBytes = collections.getScanBudget().getMaxPageBytes();
         this.state = state;
         this.request = request;
         serializer = invocation.key.operator.getValueSerializer(state);
@@ -80,7 +92,8 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     }
 
     /** Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. */
-    boolean readEntries(long watermark, Runnable onComplete) {
+    boolean readEntries(long watermark, long earlierPageBytes, Runnable onComplete) {
+        maxEntryBytes = Math.max(0, maxPageBytes - earlierPageBytes);
         if (!storedEntries.readEntries(watermark, reservation, onComplete)) {
             return false;
         }
@@ -112,19 +125,24 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         }
         if (entryBytes > maxEntryBytes) {
             throw new IllegalArgumentException(
-                    "The requested elements of state '%s' need over %d bytes, half of the worker's heap. Read them in smaller pages"
-                            .formatted(state.getName(), maxEntryBytes));
+                    "The requested elements of state '%s' need, with the other pages of their callback, over %d bytes, half of the worker's heap. Read them in smaller pages"
+                            .formatted(state.getName(), maxPageBytes));
         }
         int elementCount = Math.min(entries.size(), request.maxElementCount());
-        List<E> elements = new ArrayList<>(elementCount);
-        for (Map.Entry<byte[], Cell> entry : entries.subList(0, elementCount)) {
+        boolean isLarge = entryBytes + maxPageBytes - maxEntryBytes > maxPageBytes / LARGE_PAGE_DIVISOR;
+        List<E> elements = isLarge ? largePageElements : new ArrayList<>(elementCount);
+        for (int index = elements.size(); index < elementCount; index++) {
+            Map.Entry<byte[], Cell> entry = entries.get(index);
             elements.add(createElement(
                     new ByteReader(entry.getKey()),
                     Codecs.readStoredValue(
                             serializer, new ByteReader(entry.getValue().value()))));
+            if (isLarge) {
+                entries.set(index, Map.entry(entry.getKey(), RELEASED_CELL));
+            }
         }
         return new Page<>(
-                elements,
+                isLarge ? new ArrayList<>(elements) : elements,
                 entries.size() > elementCount
                         ? request.continueAfter(entries.get(elementCount - 1).getKey())
                         : null);

@@ -6,6 +6,9 @@ import io.keylane.protocol.message.StorageMessage.Segment;
 
 /** Enforces {@link Limits}. */
 public final class SizeLimits {
+    /** The output of one task and checkpoint shares a message of up to 512 MiB with the entries of one key group. */
+    public static final int MAX_OUTPUT_BYTES = 500 << 20;
+
     private SizeLimits() {}
 
     public static void checkKeySize(String description, int byteCount) {
@@ -22,6 +25,19 @@ public final class SizeLimits {
         if (byteCount > maxBytes) {
             throw new UnattributedException(new IllegalStateException(
                     "One record writes at least %d bytes of state, above the limit of %d, a quarter of the worker's heap. Raise -Xmx"
+                            .formatted(byteCount, maxBytes)));
+        }
+    }
+
+    static void checkOutputSize(int byteCount) {
+        checkSize("output of one record", byteCount, MAX_OUTPUT_BYTES);
+    }
+
+    /** Like {@link #checkWriteSize}, for the limit that the heap sets on the output of one record. */
+    static void checkOutputMemory(long byteCount, long maxBytes) {
+        if (byteCount > maxBytes) {
+            throw new UnattributedException(new IllegalStateException(
+                    "One record emits at least %d bytes, above the limit of %d, a sixth of the worker's heap. Raise -Xmx"
                             .formatted(byteCount, maxBytes)));
         }
     }

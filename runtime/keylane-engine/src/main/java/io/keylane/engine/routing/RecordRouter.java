@@ -69,7 +69,8 @@ public final class RecordRouter {
         return route;
     }
 
-    public void routeRecord(
+    /** Returns the serialized size of {@code record}. */
+    public int routeRecord(
             Route route, Object record, boolean hasDeadLetters, Epoch epoch, int partition, long offset) {
         Operation.Process<Object, Object, Object> operation = route.operator.getOperation();
         encoder.encodeKey(operation, record);
@@ -85,7 +86,7 @@ public final class RecordRouter {
             encoder.writeToChunk(chunk, route.index, partition, offset);
             chunkRecordCounts[owner]++;
             bufferedBytes += PendingBytes.countRecords(1, chunk.getSize() - oldSize);
-            return;
+            return recordLength;
         }
         byte[] keyBytes = encoder.copyKey();
         Object key = encoder.decodeKey(operation);
@@ -98,6 +99,7 @@ public final class RecordRouter {
             invocation.setInputBytes(encoder.copyRecord());
         }
         window.addRecord(invocation, key);
+        return recordLength;
     }
 
     /** The function may change a mutable record before it throws. */

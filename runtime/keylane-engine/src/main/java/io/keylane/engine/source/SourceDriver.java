@@ -128,6 +128,8 @@ public final class SourceDriver {
     /** Reads from the next source of the flow that has records. Returns false if none has. */
     public boolean pollRecords(int flowIndex, int maxRecordCount) {
         outboxTarget.setWriter(epoch.getOutbox());
+        // The clock may have stepped back.
+        maxEventTimeMillis = Long.MIN_VALUE;
         for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
             SourceInput input = inputs.get(nextInputIndex);
             nextInputIndex = (nextInputIndex + 1) % inputs.size();

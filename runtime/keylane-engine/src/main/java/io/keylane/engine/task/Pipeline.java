@@ -78,12 +78,12 @@ final class Pipeline {
     private void addSource(GraphNode source) {
         Output<Object> output = createOutput(source, DeadLetterScope.NONE);
         SourceDriver.RejectionHandler handler = failures.createHandler(source, DeadLetterScope.NONE);
-        if (fragment == null) {
-            sources.addSource(graph, source, output, handler);
-            return;
-        }
-        Runnable beginRecord = () ->
+        Runnable beginRecord = () -> {
+            outboxTarget.beginSourceRecord();
+            if (fragment != null) {
                 fragment.beginSourceRecord(source.index(), sources.getCurrentPartition(), sources.getCurrentOffset());
+            }
+        };
         Consumer<Object> consumer = record -> {
             beginRecord.run();
             output.emit(record);
@@ -152,13 +152,13 @@ final class Pipeline {
             return failures.guardStep(
                     node,
                     scope,
-                    record -> router.routeRecord(
+                    record -> outboxTarget.addRoutedRecord(router.routeRecord(
                             route,
                             record,
                             hasDeadLetters,
                             sources.getEpoch(),
                             sources.getCurrentPartition(),
-                            sources.getCurrentOffset()));
+                            sources.getCurrentOffset())));
         }
         Output<Object> output = createOutput(node, scope);
         if (operation instanceof Operation.FlatMap) {

@@ -6,6 +6,7 @@ import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
 import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,10 @@ final class SourcePolling {
     private final TaskBudgets budgets;
     private final TaskListener listener;
     private final @Nullable Fragment sourceFragment;
-    private long closedEpochRoutedBytes;
+    /** The routed bytes at the barrier of each epoch that is not sent yet, and at that of the last one that is. */
+    private final ArrayDeque<Long> closedEpochRoutedBytes = new ArrayDeque<>();
+
+    private long sentEpochRoutedBytes;
 
     /** The flows whose source may have records. */
     private final BitSet readableFlows = new BitSet();
@@ -77,6 +81,13 @@ final class SourcePolling {
         creditBytesByFlow[grantedFlowIndex] += byteCount;
     }
 
+    /** The first fragment of a chained job sends an epoch when it has drained. Only then is that charged to the credit. */
+    void handleDrainedEpoch() {
+        if (sourceFragment != null) {
+            sentEpochRoutedBytes = closedEpochRoutedBytes.removeFirst();
+        }
+    }
+
     boolean mayHaveRecords() {
         return !readableFlows.isEmpty();
     }
@@ -105,7 +116,7 @@ final class SourcePolling {
 
     void emitOutput(boolean closesEpoch) {
         if (closesEpoch && sourceFragment != null) {
-            closedEpochRoutedBytes = sourceFragment.getRoutedBytes();
+            closedEpochRoutedBytes.addLast(sourceFragment.getRoutedBytes());
         }
         long watermark = sources.getWatermark();
         long idleLimit = sources.advanceIdleLimit();
@@ -148,10 +159,10 @@ final class SourcePolling {
         }
     }
 
-    /** The sources of a chained job keep their records in the outbox until the barrier. */
+    /** The sources of a chained job keep their records in the outbox until the epoch has drained. */
     private long getFreeCreditBytes(int index) {
         if (sourceFragment != null) {
-            return creditBytesByFlow[index] - (sourceFragment.getRoutedBytes() - closedEpochRoutedBytes);
+            return creditBytesByFlow[index] - (sourceFragment.getRoutedBytes() - sentEpochRoutedBytes);
         }
         return creditBytesByFlow[index] - (index == flowIndex ? router.getBufferedBytes() : 0);
     }

@@ -153,6 +153,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             isRunning = false;
             parts.client.close();
             parts.overloads.close();
+            parts.services.getCollections().getScanBudget().releasePermit();
             parts.services.getCalls().close();
             parts.idlePartitions.close();
             parts.meters.removeMeters();

@@ -70,7 +70,8 @@ final class TaskBudgets {
 
     /** Shrinks the cache to its budget. Later reads accept only a checkpoint that covers the evicted entries. */
     void evictEntries() {
-        isCacheFull = !cache.evictPages(getReservedCacheBytes());
+        isCacheFull = !cache.evictPages(
+                getReservedCacheBytes() + collections.getScanBudget().getLargeReadBytes());
         if (cache.getEvictedEpoch() > floor.epoch()) {
             floor = new CheckpointId(floor.attempt(), cache.getEvictedEpoch());
             client.setReadFloor(floor);

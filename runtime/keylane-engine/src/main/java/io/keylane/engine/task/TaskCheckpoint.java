@@ -1,6 +1,7 @@
 package io.keylane.engine.task;
 
 import io.keylane.engine.epoch.OutboxCodec;
+import io.keylane.engine.keyed.SizeLimits;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.StorageMessage.Segment;
@@ -25,6 +26,14 @@ public record TaskCheckpoint(
         EpochSummary summary) {
     public TaskCheckpoint {
         segments.forEach(Segment::checkSize);
+        // Each fragment of a chained task checks only its own part, and a larger message would end the worker.
+        long byteCount =
+                (long) outbox.length + (segments.isEmpty() ? 0 : segments.get(0).entries().length);
+        if (byteCount > SizeLimits.MAX_OUTPUT_BYTES) {
+            throw new IllegalArgumentException(
+                    "The output of one task and checkpoint, with the entries of its first key group, has %d bytes, above the limit of %d"
+                            .formatted(byteCount, SizeLimits.MAX_OUTPUT_BYTES));
+        }
     }
 
     /** Compresses the outbox into the segment of the lowest shard. Any thread may call it. */

@@ -113,7 +113,8 @@ final class TaskComponents {
         int[] shards = IntStream.range(0, owners.length)
                 .filter(shard -> owners[shard] == taskIndex)
                 .toArray();
-        OutboxTarget outboxTarget = new OutboxTarget();
+        EffectBudget effectBudget = environment.effectBudget();
+        OutboxTarget outboxTarget = new OutboxTarget(effectBudget.getMaxOutputBytes());
         watermarks = fragment == null
                 ? new OperatorWatermarks(taskIndex, owners, assignment.keyGroupWatermarks(), assignment.eventTime())
                 : fragment.getWatermarks();
@@ -141,16 +142,13 @@ final class TaskComponents {
         if (fragment != null) {
             epochs.setOutboxFilter(fragment::splitOutbox);
         }
-        EffectBudget effectBudget = environment.effectBudget();
+        var scanBudget = new ScanBudget(
+                Math.min(limits.pendingRecordBytes(), effectBudget.getTaskBytes()), effectBudget.getMaxPageBytes());
+        scanBudget.setPermitAccess(new ScanBudget.PermitAccess(
+                effectBudget.getLargeReadPermit(), attempt, effectBudget.getTaskBytes(), () -> context.loop()
+                        .execute(onProgress)));
         services = new FunctionServices(
-                new CollectionCache(
-                        cache,
-                        client,
-                        assignment.parent(),
-                        limits.stateCacheBytes() / 4,
-                        new ScanBudget(
-                                Math.min(limits.pendingRecordBytes(), effectBudget.getTaskBytes()),
-                                effectBudget.getMaxPageBytes())),
+                new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4, scanBudget),
                 new CallScheduler(loop, !environment.isWarmUp(), environment.callSlots()),
                 clock,
                 watermarks,
@@ -249,6 +247,7 @@ final class TaskComponents {
 
     private void acknowledgeEpoch(Epoch epoch, long expiryWatermark, List<Segment> segments, byte[] outbox) {
         drainBudget.recordDrain(loop.getNanos());
+        polling.handleDrainedEpoch();
         if (chainedOutput != null) {
             chainedOutput.sendEpoch(epoch.getNumber());
         }

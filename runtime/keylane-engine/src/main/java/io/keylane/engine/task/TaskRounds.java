@@ -42,7 +42,7 @@ final class TaskRounds {
         long oldEffectBytes = parts.epochs.getIncompleteBytes();
 
         parts.budgets.evictEntries();
-
+        parts.services.getCollections().getScanBudget().admitWaiters();
         admitTimers();
         int admissionCount = parts.inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
         long pollStartNanos = parts.loop.getNanos();

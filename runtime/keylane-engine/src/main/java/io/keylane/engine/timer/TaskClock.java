@@ -12,6 +12,9 @@ public final class TaskClock {
     /** The watermark while the processing-time timers fire after the end of bounded input. */
     public static final long FINAL_WATERMARK = Timer.END_OF_INPUT_MILLIS - 1;
 
+    /** A larger step back corrects a wrong clock, whose time must not outlast it. */
+    private static final long MAX_HIDDEN_STEP_MILLIS = 1000;
+
     private final LongSupplier wallClockMillis;
 
     private long processingTimeMillis = Long.MIN_VALUE;
@@ -20,9 +23,12 @@ public final class TaskClock {
         this.wallClockMillis = wallClockMillis;
     }
 
-    /** Returns the wall-clock time, but never less than before. */
+    /** Returns the wall-clock time. It stands still instead of stepping back by up to a second. */
     public long getProcessingTime() {
-        processingTimeMillis = Math.max(processingTimeMillis, wallClockMillis.getAsLong());
+        long nowMillis = wallClockMillis.getAsLong();
+        if (nowMillis > processingTimeMillis || nowMillis < processingTimeMillis - MAX_HIDDEN_STEP_MILLIS) {
+            processingTimeMillis = nowMillis;
+        }
         return processingTimeMillis;
     }
 }

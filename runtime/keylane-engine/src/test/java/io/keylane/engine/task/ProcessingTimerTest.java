@@ -40,6 +40,33 @@ class ProcessingTimerTest {
     }
 
     @Test
+    void followsCorrectionOfWrongClock() {
+        scenario.cluster.clockErrorMillis = 3_600_000;
+        scenario.sendEvent("key", 0, "past");
+        scenario.runUntil(() -> !scenario.outputs.isEmpty());
+
+        scenario.cluster.clockErrorMillis = 0;
+        scenario.sendEvent("key", 60_000, "future");
+        scenario.sendEvent("key", 5_000, "near");
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(scenario.outputs).containsExactly("past 0", "near 5000");
+    }
+
+    @Test
+    void detectsFutureDatedRecordAfterCorrectionOfWrongClock() {
+        scenario.cluster.clockErrorMillis = 3_600_000;
+        scenario.sendEvent("key", SimulatedNode.START_EPOCH_MILLIS, "once");
+        scenario.commitInput();
+
+        scenario.cluster.clockErrorMillis = 0;
+        scenario.sendEvent("key", SimulatedNode.START_EPOCH_MILLIS + 1_800_000, "once");
+        scenario.commitInput();
+
+        assertThat(scenario.cluster.getWatermark(0)).isEqualTo(SimulatedNode.START_EPOCH_MILLIS - 1);
+    }
+
+    @Test
     void firesMoreTimersThanFitInMemoryInTimeOrder() {
         List<Integer> delays = IntStream.range(60_000, 63_000).boxed().toList();
         delays.forEach(delay -> scenario.sendEvent("key", 122_999 - delay, "once"));

@@ -45,6 +45,9 @@ final class TaskCluster {
     final TaskLimits limits;
     final TaskTiming timing;
 
+    /** By how much the wall clock of all tasks is ahead. */
+    long clockErrorMillis;
+
     /** Applies from the next attempt on. */
     EffectBudget effectBudget = new EffectBudget(Long.MAX_VALUE, 1);
 

@@ -46,7 +46,9 @@ final class TaskHost {
             exchangeEnds.add(new ExchangeEnd(exchangeEnds.size()));
         }
         var environment = new TaskEnvironment(
-                () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000,
+                () -> SimulatedNode.START_EPOCH_MILLIS
+                        + cluster.clockErrorMillis
+                        + cluster.simulation.getNanos() / 1_000_000,
                 false,
                 cluster.effectBudget,
                 cluster.replayMarks.get(),

@@ -1,10 +1,12 @@
 package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.Output;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.Serializers;
@@ -19,6 +21,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,6 +174,113 @@ class TaskMemoryTest {
                         "sum " + IntStream.range(1900, 2000).sum());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"emit 300 1000", "multiply 3000"})
+    void namesRecordWhoseOutputExceedsSmallHeap(String command) {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        scenario.sendEvent("key", 0, "emit 100 1000");
+        scenario.sendEvent("key", 0, "multiply 500");
+        scenario.sendEvent("key", 0, "multiply 500");
+        scenario.sendEvent("key", 0, command);
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(3);
+        assertThat(failure.message()).contains("a sixth of the worker's heap");
+    }
+
+    @Test
+    void namesRecordWhoseOutputExceedsMessageTogetherWithEarlierEffects() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        scenario.sendEvent("key", 0, "put 16 16000000");
+        scenario.sendEvent("key", 0, "emit 10 16000000");
+        scenario.sendEvent("key", 0, "emit 8 16000000");
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(2);
+        assertThat(failure.message()).contains("The records of one task and checkpoint emit");
+    }
+
+    /** Expected to fail: each task admits at least one record, and each may write a quarter of the heap. */
+    @Test
+    void failsToSeparateFirstLargeRecordsOfDifferentTasks() {
+        long heapBytes = 192L * MEBIBYTE;
+        TaskScenario scenario = startScenario(new EffectBudget(heapBytes / 6, 4, heapBytes));
+        scenario.cluster.setFailureListener(
+                failure -> scenario.cluster.simulation.schedule(0, () -> scenario.cluster.startAttempt(4)));
+        scenario.cluster.startAttempt(4);
+        IntStream.range(0, 6).forEach(key -> scenario.sendEvent("key " + key, 0, "put 45 " + MEBIBYTE));
+        AtomicLong maxChargedBytes = new AtomicLong();
+
+        scenario.runUntil(() -> {
+            maxChargedBytes.accumulateAndGet(scenario.cluster.effectBudget.addBytes(0), Math::max);
+            return scenario.cluster.getPositions().get(0).offset() == 6;
+        });
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(maxChargedBytes.get()).isLessThan(heapBytes / 3));
+    }
+
+    @Test
+    void deadLettersPagesOfOneCallbackThatExceedHeapTogether() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        IntStream.range(0, 3).forEach(index -> scenario.sendEvent("key", 0, "put 100 1000 " + 100 * index));
+        scenario.sendEvent("key", 0, "read");
+        scenario.sendEvent("key", 0, "read-twice");
+
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("size 300", "dead 4");
+    }
+
+    @Test
+    void decodesLargePageOnlyOnce() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        scenario.sendEvent("key", 0, "put 100 1000");
+        scenario.sendEvent("key", 0, "get-twice");
+        scenario.sendEvent("key", 0, "put 100 1000 100");
+        scenario.sendEvent("key", 0, "get-twice");
+
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("size 100, shared false", "size 200, shared true");
+    }
+
+    @Test
+    void collectsLargeCollectionsOfDifferentTasksOneAfterAnother() {
+        int keyCount = 8;
+        int entryCount = 1000;
+        int pageEntryCount = 20;
+        TaskScenario scenario = startScenario(
+                TaskScenario.DEFAULT_LIMITS,
+                new TaskTiming(1_000_000, 1_000_000, 0, 0, 20_000_000, 3, pageEntryCount),
+                new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        IntStream.range(0, keyCount).forEach(key -> scenario.sendEvent("key " + key, 0, "put " + entryCount + " 1"));
+        scenario.commitInput();
+        scenario.cluster.effectBudget = new EffectBudget(1024, 1, LARGE_HEAP_BYTES);
+        scenario.cluster.setFailureListener(
+                failure -> scenario.cluster.simulation.schedule(0, () -> scenario.cluster.startAttempt(4)));
+        scenario.cluster.startAttempt(4);
+        scenario.cluster.simulation.runFor(Duration.ofMillis(100));
+        long oldRequestCount = countRequests(scenario);
+
+        for (int key = 0; key < keyCount; key++) {
+            scenario.sendEvent("key " + key, 0, "read-marker");
+        }
+        scenario.runUntil(() -> markerCount == 1);
+
+        assertThat((countRequests(scenario) - oldRequestCount) * pageEntryCount).isLessThan(entryCount * 3 / 2);
+        scenario.commitInput();
+        assertThat(scenario.outputs).hasSize(keyCount).containsOnly("size " + entryCount);
+    }
+
+    private static long countRequests(TaskScenario scenario) {
+        return scenario.cluster.getHosts().stream()
+                .mapToLong(host -> host.client.getRequestCount())
+                .sum();
+    }
+
     private static Gauge getCacheGauge(TaskScenario scenario) {
         return scenario.cluster
                 .getHosts()
@@ -195,10 +305,18 @@ class TaskMemoryTest {
     }
 
     private DataStream<String> addOperator(DataStream<Event> events) {
-        DataStream<String> results = events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
+        DataStream<String> results = events.flatMap(TaskMemoryTest::multiplyEvent)
+                .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
                 .withDeadLetters(DEAD)
                 .process("operator", new LambdaFunction<String>(List.of(MAP), this::processCommand));
         return results.union(results.getSideOutput(DEAD).map(letter -> "dead " + letter.offset()));
+    }
+
+    private static void multiplyEvent(Event event, Output<Event> output) {
+        int count = event.text().startsWith("multiply")
+                ? Integer.parseInt(event.text().split(" ")[1])
+                : 1;
+        IntStream.range(0, count).forEach(index -> output.emit(event));
     }
 
     /** The arguments of "put" are the entry count, the size of a value and optionally the first map key. */
@@ -227,6 +345,32 @@ class TaskMemoryTest {
                 CollectionFuture<List<Map.Entry<Integer, byte[]>>> entries = reader.readAll(MAP);
                 yield context -> context.emit("size " + entries.get().size());
             }
+            case "read-marker" -> {
+                CollectionFuture<List<Map.Entry<Integer, byte[]>>> entries = reader.readAll(MAP);
+                yield context -> {
+                    markerCount++;
+                    context.emit("size " + entries.get().size());
+                };
+            }
+            case "read-twice" -> {
+                CollectionFuture<List<Map.Entry<Integer, byte[]>>> first = reader.readAll(MAP);
+                CollectionFuture<List<Map.Entry<Integer, byte[]>>> second = reader.readAll(MAP);
+                yield context -> context.emit(
+                        "size " + (first.get().size() + second.get().size()));
+            }
+            case "get-twice" -> {
+                CollectionFuture<List<Map.Entry<Integer, byte[]>>> entries = reader.readAll(MAP);
+                yield context -> context.emit("size %d, shared %b"
+                        .formatted(
+                                entries.get().size(),
+                                entries.get().get(0).getValue()
+                                        == entries.get().get(0).getValue()));
+            }
+            case "emit" ->
+                context -> {
+                    String text = "x".repeat(Integer.parseInt(words.get(2)));
+                    IntStream.range(0, Integer.parseInt(words.get(1))).forEach(index -> context.emit(text));
+                };
             case "clear" -> context -> context.clear(MAP);
             default -> context -> markerCount += context.isSpeculative() ? 0 : 1;
         };
