@@ -314,7 +314,7 @@ class TaskMemoryTest {
 
     private static void multiplyEvent(Event event, Output<Event> output) {
         int count = event.text().startsWith("multiply")
-                ? Integer.parseInt(event.text().split(" ")[1])
+                ? Integer.parseInt(event.text().split(" ", -1)[1])
                 : 1;
         IntStream.range(0, count).forEach(index -> output.emit(event));
     }
@@ -360,11 +360,12 @@ class TaskMemoryTest {
             }
             case "get-twice" -> {
                 CollectionFuture<List<Map.Entry<Integer, byte[]>>> entries = reader.readAll(MAP);
-                yield context -> context.emit("size %d, shared %b"
-                        .formatted(
-                                entries.get().size(),
-                                entries.get().get(0).getValue()
-                                        == entries.get().get(0).getValue()));
+                yield context -> {
+                    byte[] firstValue = entries.get().get(0).getValue();
+                    List<Map.Entry<Integer, byte[]>> again = entries.get();
+                    context.emit("size %d, shared %b"
+                            .formatted(again.size(), again.get(0).getValue() == firstValue));
+                };
             }
             case "emit" ->
                 context -> {
