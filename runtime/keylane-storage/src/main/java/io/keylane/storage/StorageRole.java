@@ -141,6 +141,7 @@ public final class StorageRole implements NodeRole {
                         context.getMeterRegistry()),
                 context.getMeterRegistry());
         node.setLatencyProfile(configuration.get(LATENCY));
+        node.setRefusalHandler(context::exitWithError);
         node.start();
         return node;
     }

@@ -118,7 +118,10 @@ final class StorageService {
         } else if (message instanceof PurgeRequest request
                 && (request.jobId() == 0 || jobs.containsKey(request.jobId()))) {
             scrubber.closeSnapshots();
-            context.sendMessage(senderName, new PurgeResponse(request.purgeId(), advancePurge(request)));
+            String waitReason = advancePurge(request);
+            boolean hasRewritten = request.jobId() != 0
+                    && getOrCreateJob(request.jobId()).purges.hasRewritten(request.purgeId());
+            context.sendMessage(senderName, new PurgeResponse(request.purgeId(), waitReason, hasRewritten));
         }
     }
 
@@ -141,6 +144,10 @@ final class StorageService {
     }
 
     void handleRunMessage(String senderName, RunMessage message) {
+        if (message instanceof RunMessage.SealNotice && !getLogFailure().isEmpty()) {
+            // The flush would fail on a full disk, and close the store before the log is trimmed.
+            return;
+        }
         if (message.purpose() == Purpose.SHARING) {
             sharing.ifPresent(runs -> runs.handleMessage(senderName, message));
         } else {

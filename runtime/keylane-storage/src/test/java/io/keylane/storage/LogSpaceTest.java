@@ -1,7 +1,6 @@
 package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
@@ -9,7 +8,10 @@ import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault of any length must take bounded disk space and memory. */
 final class LogSpaceTest {
@@ -114,24 +116,49 @@ final class LogSpaceTest {
         job.verifyNode("a");
     }
 
-    /** Expected to fail: a flush needs space, and a replica gives up unflushed segments only if both peers have flushed them. */
-    @Test
-    void failsToTrimUnflushedLogsOfTwoFullDisks() {
-        startJob(StorageSettings.DEFAULT.withLog(new StorageSettings.Log(8 << 10, 1 << 30, 0)), 4);
-        List<SimulatedDisk> fullDisks = List.of(disk, cluster.disks.get("b"));
-        fullDisks.forEach(fullDisk -> fullDisk.getStore().setFlushSuspended(true));
-        job.runEpochs(100);
-        fullDisks.forEach(fullDisk -> fullDisk.setCapacityBytes(Long.MAX_VALUE - fullDisk.getFreeBytes()));
+    @ParameterizedTest
+    @ValueSource(strings = {"a,b", "b,c", "a,b,c"})
+    void trimsUnflushedLogsOfSeveralFullDisks(String nodeNames) {
+        List<SimulatedDisk> fullDisks = fillDisks(nodeNames);
 
         job.stageEpoch();
         for (int second = 0; second < 10; second++) {
             fullDisks.forEach(fullDisk -> fullDisk.getStore().setFlushSuspended(fullDisk.getFreeBytes() < 4096));
             cluster.runFor(1000);
         }
-        boolean hasCommitted = job.tryCommit(Duration.ofSeconds(10));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(hasCommitted).isTrue());
+        assertThat(job.tryCommit(Duration.ofSeconds(10))).isTrue();
+        StorageCluster.REPLICAS.forEach(job::verifyNode);
+    }
+
+    @Test
+    void keepsTwoCopiesOnFullDisksWhileNoFlushSucceeds() {
+        List<SimulatedDisk> fullDisks = fillDisks("a,b,c");
+        job.stageEpoch();
+        cluster.runFor(10_000);
+        assertThat(fullDisks)
+                .map(fullDisk -> fullDisk.listFiles().contains("job-1-000000000001.log"))
+                .containsExactly(false, true, true);
+
+        fullDisks.forEach(fullDisk -> {
+            fullDisk.setCapacityBytes(Long.MAX_VALUE);
+            fullDisk.getStore().setFlushSuspended(false);
+        });
+        cluster.restartNode("a");
+        cluster.replaceDisk("b", new SimulatedDisk());
+
+        assertThat(job.tryCommit(Duration.ofSeconds(10))).isTrue();
+        StorageCluster.REPLICAS.forEach(job::verifyNode);
+    }
+
+    private List<SimulatedDisk> fillDisks(String nodeNames) {
+        startJob(StorageSettings.DEFAULT.withLog(new StorageSettings.Log(8 << 10, 1 << 30, 0)), 4);
+        List<SimulatedDisk> fullDisks =
+                Stream.of(nodeNames.split(",", -1)).map(cluster.disks::get).toList();
+        fullDisks.forEach(fullDisk -> fullDisk.getStore().setFlushSuspended(true));
+        job.runEpochs(100);
+        fullDisks.forEach(fullDisk -> fullDisk.setCapacityBytes(Long.MAX_VALUE - fullDisk.getFreeBytes()));
+        return fullDisks;
     }
 
     private void startJob(StorageSettings settings, int shardCount) {

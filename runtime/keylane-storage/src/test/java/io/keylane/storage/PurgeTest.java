@@ -3,6 +3,7 @@ package io.keylane.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement.ShardMove;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
 import io.keylane.protocol.message.EditMessage.PurgeRequest;
 import io.keylane.protocol.message.EditMessage.PurgeResponse;
@@ -12,6 +13,44 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class PurgeTest {
+    @Test
+    void rewritesShardAgainThatItHasCopiedSinceThePreviousRound() {
+        StorageCluster cluster = new StorageCluster(1, StorageCluster.SMALL_SETTINGS);
+        ModelJob job = new ModelJob(cluster, 1, 2);
+        job.runEpochs(3);
+        CheckpointId checkpoint = job.state.completed;
+        job.runEpochs(3);
+        job.state.publishedEpoch = job.state.completed.epoch();
+        SimulatedNode tool = cluster.simulation.startNode("tool");
+        assertThat(runRound(cluster, tool, 1, checkpoint).hasRewritten()).isTrue();
+        assertThat(runRound(cluster, tool, 2, checkpoint).hasRewritten()).isFalse();
+
+        job.state.placement =
+                StorageCluster.createPlacement(2, 2, List.of(0, 1, 2), List.of(new ShardMove(0, 2, 3, false)));
+        cluster.waitUntilHealthy();
+
+        assertThat(runRound(cluster, tool, 3, checkpoint).hasRewritten()).isTrue();
+        assertThat(runRound(cluster, tool, 4, checkpoint).hasRewritten()).isFalse();
+    }
+
+    /** Returns the final response of node d, for shard 0. */
+    private static PurgeResponse runRound(
+            StorageCluster cluster, SimulatedNode tool, long purgeId, CheckpointId checkpoint) {
+        List<PurgeResponse> responses = new ArrayList<>();
+        tool.getTransport().setHandler((sender, message) -> responses.add((PurgeResponse) message));
+        for (int count = 0;
+                count < 100
+                        && responses.stream()
+                                .noneMatch(response -> response.waitReason().isEmpty());
+                count++) {
+            tool.getTransport().sendMessage("d", new PurgeRequest(purgeId, 1, checkpoint, new int[] {0}, new int[0]));
+            cluster.runFor(100);
+        }
+        PurgeResponse response = responses.get(responses.size() - 1);
+        assertThat(response.waitReason()).isEmpty();
+        return response;
+    }
+
     @Test
     void purgesNodeOutsidePlacementOnlyAfterItHasDeletedTheReplacedJob() {
         StorageCluster cluster = new StorageCluster(1, StorageCluster.SMALL_SETTINGS);

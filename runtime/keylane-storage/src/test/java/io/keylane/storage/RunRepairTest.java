@@ -2,6 +2,7 @@ package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.protocol.message.EditMessage.JobDeletion;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.runtime.StoreProvider;
@@ -117,6 +118,33 @@ final class RunRepairTest {
                 name -> assertThat(cluster.isHealthy(name)).isTrue());
         assertThat(cluster.reports.get("a").scrub().repairedShardCount()).isPositive();
         job.verifyNode("c");
+    }
+
+    @Test
+    void freesPartialCopyOfJobThatWasDeletedWhileNodeWasDown() {
+        loadState(60);
+        cluster.replaceDisk("c", new SimulatedDisk());
+        cluster.waitUntil(() -> cluster.getCount("c", "repaired.bytes") > 3 * REPAIR_BYTES_PER_SECOND);
+        cluster.uninformedNodes.add("c");
+        StorageCluster.REPLICAS.forEach(cluster::cutPower);
+        assertThat(listImports("c")).isNotEmpty();
+
+        cluster.restartNode("c");
+        cluster.runFor(500);
+        cluster.simulation.getNetwork().deliverMessage("coordinator", "c", new JobDeletion(1));
+        cluster.runFor(3000);
+        cluster.cutPower("c");
+
+        assertThat(listImports("c")).isEmpty();
+    }
+
+    private long[] listImports(String nodeName) {
+        SimulatedNode process = cluster.simulation.startNode("inspector");
+        try (StateStore store = new ProductionStores(process, cluster.disks.get(nodeName)).openStore()) {
+            return store.listImports();
+        } finally {
+            process.crashSilently();
+        }
     }
 
     @Test

@@ -221,6 +221,16 @@ final class ScrubTest {
     }
 
     @Test
+    void opensNoSnapshotOnFullDisk() {
+        startJob(1 << 20);
+        cluster.disks.get("b").setFull(true);
+        job.stageEpoch();
+        cluster.runFor(15_000);
+
+        assertThat(cluster.getCount("b", "scrub.bytes")).isZero();
+    }
+
+    @Test
     void ignoresExpiredEntries() {
         startJob(1 << 20);
         plantEntry("c", "expired-key", "value", true);

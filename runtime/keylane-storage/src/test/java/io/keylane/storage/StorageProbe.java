@@ -107,6 +107,30 @@ final class StorageProbe {
         return nextId;
     }
 
+    /** Sends one part of a segment of shard 0, which sets the key {@code "key-" + partIndex}. */
+    void sendPart(String nodeName, CheckpointId checkpoint, CheckpointId parent, int partIndex, int partCount) {
+        byte[] entries = createSegment(0, Map.of("key-" + partIndex, "value-" + checkpoint), "")
+                .entries();
+        var block = new SegmentBlock(
+                new int[] {0},
+                new int[] {entries.length},
+                entries,
+                List.of(new byte[0]),
+                partIndex,
+                partIndex + 1 < partCount);
+        process.getTransport()
+                .sendMessage(
+                        nodeName,
+                        new StageRequest(
+                                new Client(jobId, checkpoint.attempt(), 0),
+                                ++nextId,
+                                checkpoint,
+                                parent,
+                                0,
+                                List.of(block)));
+        cluster.runFor(10);
+    }
+
     BitSet getAcknowledgedShards(String nodeName, CheckpointId checkpoint) {
         return acknowledgedShards.computeIfAbsent(new Staging(nodeName, checkpoint), staging -> new BitSet());
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /**
  * The committed entries of all shards of one storage node. It has no write-ahead log: after a crash, each shard is at
@@ -52,6 +53,12 @@ public interface StateStore extends AutoCloseable {
      * lower watermark. So the entries of a shard depend only on its segments, and not on flushes, merges or copies.
      */
     void applySegment(long shard, ShardPosition position, byte[] entries);
+
+    /**
+     * Like {@link #applySegment}, for the concatenation of the parts, which need not fit in memory together. If
+     * {@code partReader} throws, the shard keeps its entries and position.
+     */
+    void applySegmentParts(long shard, ShardPosition position, int partCount, IntFunction<byte[]> partReader);
 
     /** A hint that segments for {@code shards} follow, so that the store can load their structures together. */
     default void prefetchShards(long[] shards) {}

@@ -8,6 +8,7 @@ import static io.keylane.store.StoreFixtures.scanShard;
 import static io.keylane.store.StoreFixtures.scanSnapshot;
 import static io.keylane.store.StoreFixtures.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
@@ -90,6 +91,25 @@ public abstract class StateStoreContract {
         assertThat(scanShard(store, shard)).isEqualTo(Map.of("kept", "1", "new", "3"));
         assertThat(Stream.of("old", "late", "kept", "new").map(key -> readValue(store, shard, key)))
                 .containsExactly(null, null, "1", "3");
+    }
+
+    @Test
+    void appliesPartsOfSegmentInOrderAndAllOrNone() {
+        applySegment(1, new Segment().put("a", "1").put("b", "1"), true);
+        applySegment(2, new Segment().put("c", "2"), false);
+        List<byte[]> parts = List.of(
+                new Segment().put("a", "3").put("d", "3").put("e", "3").encode(),
+                new Segment().delete("b").delete("d").put("e", "4").encode());
+
+        assertThatThrownBy(() -> store.applySegmentParts(SHARD, createPosition(3), 3, parts::get))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+        assertThat(store.getPosition(SHARD)).isEqualTo(createPosition(2));
+        assertThat(scanShard(store, SHARD)).isEqualTo(Map.of("a", "1", "b", "1", "c", "2"));
+
+        store.applySegmentParts(SHARD, createPosition(3), 2, parts::get);
+        applySegment(4, new Segment().put("f", "4"), true);
+        reopenStore();
+        assertThat(scanShard(store, SHARD)).isEqualTo(Map.of("a", "3", "c", "2", "e", "4", "f", "4"));
     }
 
     @Test

@@ -2,11 +2,13 @@ package io.keylane.simulation;
 
 import static io.keylane.engine.model.Choices.chooseOne;
 
+import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.StoreConfiguration;
 import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.simulation.fault.DiskStalls;
 import io.keylane.simulation.fault.Fault;
 import io.keylane.simulation.fault.FaultInjector;
 import io.keylane.simulation.fault.LogLoss;
@@ -52,11 +54,30 @@ public final class RandomRun {
         runCluster(seed, false, true);
     }
 
+    /** Adds stalled disks and segments in several parts, from a separate random stream. Every fourth seed has the production store. */
+    public static void runStalledDiskSeed(long seed) {
+        runCluster(seed, seed % 4 == 0, false, true);
+    }
+
     private static TestCluster runCluster(long seed, boolean usesProductionStore, boolean losesLog) {
+        return runCluster(seed, usesProductionStore, losesLog, false);
+    }
+
+    private static TestCluster runCluster(
+            long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
-        TestCluster cluster = new TestCluster(simulation, ClusterConfiguration.createRandom(random));
+        ClusterConfiguration configuration = ClusterConfiguration.createRandom(random);
+        SplittableRandom stallRandom = new SplittableRandom(~seed);
+        if (stallsDisks) {
+            WorkerSettings worker = configuration.worker();
+            int partBytes = chooseOne(stallRandom, 60, 300, worker.client().maxSegmentPartBytes());
+            configuration = configuration.withSettings(
+                    worker.withClient(worker.client().withSegmentPartBytes(partBytes)), configuration.storage());
+        }
+        TestCluster cluster = new TestCluster(simulation, configuration);
+        DiskStalls stalls = new DiskStalls(cluster, stallRandom);
         cluster.permitOverload();
         if (usesProductionStore) {
             cluster.useProductionStore(StoreConfiguration.createRandom(random));
@@ -100,6 +121,16 @@ public final class RandomRun {
             if (random.nextDouble() < faultProbability) {
                 injector.scheduleFault(faults.get(random.nextInt(faults.size())));
             }
+            if (stallsDisks) {
+                stalls.drawStall();
+            }
+        }
+        while (stalls.hasActiveStall()) {
+            if (!isBounded && cluster.getInput().countUnreadOffsets() < MAX_BACKLOG_COUNT) {
+                cluster.appendRecords(stallRandom.nextInt(maxRecordCount + 1));
+            }
+            simulation.runFor(Duration.ofMillis(maxStepMillis));
+            cluster.checkMemory();
         }
         injector.cancelScheduledFaults();
         cluster.waitUntil(() -> !injector.hasActiveFault(), "the faults have ended");

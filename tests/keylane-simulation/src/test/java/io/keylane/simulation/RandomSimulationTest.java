@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 class RandomSimulationTest {
     private static final int SEED_COUNT = 1000;
     private static final int LOG_LOSS_SEED_COUNT = 200;
+    private static final int STALLED_DISK_SEED_COUNT = 100;
     private static final int REPLAYED_SEED_COUNT = 30;
 
     @Test
@@ -19,6 +20,11 @@ class RandomSimulationTest {
     @Test
     void keepsPromisesWhenCoordinatorsLoseLogEntries() {
         Seeds.runSeeds(LOG_LOSS_SEED_COUNT, RandomRun::runLogLossSeed);
+    }
+
+    @Test
+    void keepsPromisesWithStalledDisksAndSplitSegments() {
+        Seeds.runSeeds(STALLED_DISK_SEED_COUNT, RandomRun::runStalledDiskSeed);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param maxRetryDelayNanos the upper bound of the back-off between retries
  * @param probeIntervalNanos the time between two requests to a node that is avoided
  * @param maxRequestBytes the uncompressed size at which a stage request is split; one segment may exceed it
+ * @param maxSegmentPartBytes a larger segment is sent in parts of this size; one entry may exceed it
  */
 public record ClientSettings(
         int maxReadsInFlight,
@@ -20,7 +21,8 @@ public record ClientSettings(
         long retryTimeoutNanos,
         long maxRetryDelayNanos,
         long probeIntervalNanos,
-        int maxRequestBytes) {
+        int maxRequestBytes,
+        int maxSegmentPartBytes) {
     public static final int MAX_READS_IN_FLIGHT = 1 << 22;
 
     public static final ClientSettings DEFAULT = new ClientSettings(
@@ -39,6 +41,37 @@ public record ClientSettings(
         }
     }
 
+    public ClientSettings(
+            int maxReadsInFlight,
+            boolean isHedgingEnabled,
+            long minHedgeDelayNanos,
+            long retryTimeoutNanos,
+            long maxRetryDelayNanos,
+            long probeIntervalNanos,
+            int maxRequestBytes) {
+        this(
+                maxReadsInFlight,
+                isHedgingEnabled,
+                minHedgeDelayNanos,
+                retryTimeoutNanos,
+                maxRetryDelayNanos,
+                probeIntervalNanos,
+                maxRequestBytes,
+                8 << 20);
+    }
+
+    public ClientSettings withSegmentPartBytes(int newMaxSegmentPartBytes) {
+        return new ClientSettings(
+                maxReadsInFlight,
+                isHedgingEnabled,
+                minHedgeDelayNanos,
+                retryTimeoutNanos,
+                maxRetryDelayNanos,
+                probeIntervalNanos,
+                maxRequestBytes,
+                newMaxSegmentPartBytes);
+    }
+
     /** Returns a copy with another in-flight limit and hedging switch. */
     public ClientSettings withReads(int newMaxReadsInFlight, boolean newIsHedgingEnabled) {
         return new ClientSettings(
@@ -48,6 +81,7 @@ public record ClientSettings(
                 retryTimeoutNanos,
                 maxRetryDelayNanos,
                 probeIntervalNanos,
-                maxRequestBytes);
+                maxRequestBytes,
+                maxSegmentPartBytes);
     }
 }

@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Has storage nodes remove erased entries from their disks. First all of them rewrite the shards and delete their logs.
+ * Has storage nodes remove erased entries from their disks. First all of them rewrite the shards and delete their logs. A node may
+ * afterwards copy a shard from one that has not finished, so they repeat that until a round finds no such shard.
  * Then, when no node can copy an old run from another any more, they overwrite their free space. Nodes that no longer
  * hold the shards take part too.
  *
@@ -30,6 +31,7 @@ public final class DiskPurge implements MessageHandler {
     private final Map<String, String> waitReasonsByNode = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Boolean> purged = new CompletableFuture<>();
     private PurgeRequest request;
+    private boolean hasRewritten;
 
     public DiskPurge(
             Environment environment, int jobId, List<String> nodeNames, CheckpointId checkpoint, int[] shards) {
@@ -72,13 +74,19 @@ public final class DiskPurge implements MessageHandler {
         if (!(message instanceof PurgeResponse response) || response.purgeId() != request.purgeId()) {
             return;
         }
+        hasRewritten |= response.hasRewritten();
         waitReasonsByNode.computeIfPresent(
                 senderName, (name, previous) -> response.waitReason().isEmpty() ? null : response.waitReason());
         if (waitReasonsByNode.isEmpty() && request.shards().length == 0) {
             purged.complete(true);
         } else if (waitReasonsByNode.isEmpty()) {
             request = new PurgeRequest(
-                    request.purgeId() + 1, request.jobId(), request.checkpoint(), new int[0], request.deletedJobIds());
+                    request.purgeId() + 1,
+                    request.jobId(),
+                    request.checkpoint(),
+                    hasRewritten ? request.shards() : new int[0],
+                    request.deletedJobIds());
+            hasRewritten = false;
             awaitAllNodes();
         }
     }

@@ -96,6 +96,11 @@ public final class EpochStager {
                 lastCheckpoint,
                 watermark,
                 encodeBlocks(segments),
+                segments.stream()
+                        .filter(this::isLarge)
+                        .map(segment ->
+                                new LargeSegment(segment, context.settings().maxSegmentPartBytes()))
+                        .toList(),
                 context.loop().getNanos(),
                 onDurable);
         lastCheckpoint = stagedEpoch.checkpoint();
@@ -163,6 +168,9 @@ public final class EpochStager {
             long blockBytes = 0;
             for (int shard : group.shards()) {
                 Segment segment = segmentsByShard[shard];
+                if (isLarge(segment)) {
+                    continue;
+                }
                 long segmentBytes = (long) segment.entries().length + segment.outbox().length;
                 if (!blockSegments.isEmpty()
                         && blockBytes + segmentBytes > context.settings().maxRequestBytes()) {
@@ -173,9 +181,15 @@ public final class EpochStager {
                 blockSegments.add(segment);
                 blockBytes += segmentBytes;
             }
-            blocks.add(encodeBlock(blockSegments));
+            if (!blockSegments.isEmpty()) {
+                blocks.add(encodeBlock(blockSegments));
+            }
         }
         return blocks;
+    }
+
+    private boolean isLarge(Segment segment) {
+        return segment.entries().length > context.settings().maxSegmentPartBytes();
     }
 
     private SegmentBlock encodeBlock(List<Segment> segments) {

@@ -12,7 +12,9 @@ import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -35,6 +37,10 @@ final class ReplicaWriter {
         final StagedEpoch epoch;
         final BitSet unsentShards = new BitSet();
         final BitSet missingShards = new BitSet();
+
+        /** By shard, for the large segments that are being sent. */
+        final Map<Integer, Integer> nextPartIndexes = new HashMap<>();
+
         long lastRequestId = -1;
         boolean isQueried;
 
@@ -122,9 +128,13 @@ final class ReplicaWriter {
     void handleMissingSegments(SegmentsMissing response) {
         Transfer transfer = transfersByEpoch.get(response.checkpoint().epoch());
         if (transfer != null && response.requestId() > transfer.lastRequestId) {
-            for (int shard : response.shards()) {
+            for (int index = 0; index < response.shards().length; index++) {
+                int shard = response.shards()[index];
                 if (isAssigned(shard)) {
                     transfer.missingShards.set(shard);
+                    if (response.partIndexes()[index] > 0) {
+                        transfer.nextPartIndexes.put(shard, response.partIndexes()[index]);
+                    }
                 }
             }
             sendQueuedSegments();
@@ -203,6 +213,10 @@ final class ReplicaWriter {
                     decodedBytes += part.countDecodedBytes();
                 }
             }
+            if (blocks.isEmpty()) {
+                blocks.add(takeNextPart(transfer, shards));
+                byteCount = blocks.get(0).countBytes();
+            }
             transfer.lastRequestId = nextRequestId++;
             context.transport()
                     .sendMessage(
@@ -217,5 +231,21 @@ final class ReplicaWriter {
             byteCounter.increment((double) byteCount);
         }
         return true;
+    }
+
+    /** Requires that {@code shards} have only large segments. The last part removes its shard from the set. */
+    private static SegmentBlock takeNextPart(Transfer transfer, BitSet shards) {
+        LargeSegment segment = transfer.epoch.largeSegments().stream()
+                .filter(candidate -> shards.get(candidate.getShard()))
+                .findFirst()
+                .orElseThrow();
+        SegmentBlock part = segment.createPart(transfer.nextPartIndexes.getOrDefault(segment.getShard(), 0));
+        if (part.hasMoreParts()) {
+            transfer.nextPartIndexes.put(segment.getShard(), part.partIndex() + 1);
+        } else {
+            transfer.nextPartIndexes.remove(segment.getShard());
+            shards.clear(segment.getShard());
+        }
+        return part;
     }
 }

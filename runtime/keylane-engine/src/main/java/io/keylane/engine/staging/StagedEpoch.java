@@ -11,6 +11,7 @@ record StagedEpoch(
         CheckpointId parent,
         long watermark,
         List<SegmentBlock> blocks,
+        List<LargeSegment> largeSegments,
         long stagedNanos,
         IntConsumer onDurable) {
     long getEpoch() {

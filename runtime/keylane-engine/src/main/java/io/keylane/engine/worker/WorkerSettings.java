@@ -63,6 +63,19 @@ public record WorkerSettings(
                 discoveryIntervalNanos);
     }
 
+    public WorkerSettings withClient(ClientSettings newClient) {
+        return new WorkerSettings(
+                taskLimits,
+                newClient,
+                exchange,
+                publisher,
+                membership,
+                reportIntervalNanos,
+                maxThreadCount,
+                maxEffectBytes,
+                discoveryIntervalNanos);
+    }
+
     public WorkerSettings withResources(int threadCount, long effectBytes) {
         return new WorkerSettings(
                 taskLimits,

@@ -105,12 +105,16 @@ public sealed interface EditMessage extends Message {
      * Asks a storage node to drop what a job has deleted or overwritten in {@code shards} up to {@code checkpoint} from its
      * log and its runs, or, if {@code shards} is empty, to overwrite its store's free space. Repeated until the response says that it is complete.
      *
+     * @param purgeId one more than that of the erasure's previous round, whose shards the node rewrites again only if it has copied them since
      * @param jobId 0 for a node outside the job's placement, which purges only what deleted jobs have left
      * @param deletedJobIds the node first waits until it has deleted these jobs
      */
     record PurgeRequest(long purgeId, int jobId, CheckpointId checkpoint, int[] shards, int[] deletedJobIds)
             implements EditMessage {}
 
-    /** {@code waitReason} is empty if the purge is complete. */
-    record PurgeResponse(long purgeId, String waitReason) implements EditMessage {}
+    /**
+     * @param waitReason empty if the purge is complete
+     * @param hasRewritten whether this round has found a shard that the node had not purged
+     */
+    record PurgeResponse(long purgeId, String waitReason, boolean hasRewritten) implements EditMessage {}
 }

@@ -36,7 +36,23 @@ public sealed interface RepairMessage extends Message {
     record SegmentBatch(CheckpointId checkpoint, CheckpointId parent, long watermark, List<Segment> segments) {}
 
     /** The requester has {@code shard} committed through {@code committedEpoch}, and staged through {@code tip}. */
-    record ShardTip(int shard, long committedEpoch, CheckpointId tip) {}
+    record ShardTip(int shard, long committedEpoch, CheckpointId tip, PartPosition parts) {
+        public ShardTip(int shard, long committedEpoch, CheckpointId tip) {
+            this(shard, committedEpoch, tip, PartPosition.NONE);
+        }
+    }
+
+    /** A replica has logged the first {@code partCount} parts of the segment at {@code checkpoint}. */
+    record PartPosition(CheckpointId checkpoint, int partCount) {
+        public static final PartPosition NONE = new PartPosition(CheckpointId.INITIAL, 0);
+
+        /** Returns whether that part is the next one, or starts a later segment. */
+        public boolean isContinuedBy(CheckpointId nextCheckpoint, int partIndex) {
+            return nextCheckpoint.equals(checkpoint)
+                    ? partIndex == partCount
+                    : nextCheckpoint.isAfter(checkpoint) && partIndex == 0;
+        }
+    }
 
     /**
      * Asks for the logged segments after each tip, committed or not.

@@ -15,14 +15,20 @@ import java.util.function.IntPredicate;
  *
  * @param entries the concatenated entries, compressed if that makes them shorter than the sum of {@code entryLengths}
  * @param outboxes one per shard; they are compressed already
+ * @param partIndex as in {@link Segment}; a block with a part has one shard
  */
-public record SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, List<byte[]> outboxes) {
+public record SegmentBlock(
+        int[] shards, int[] entryLengths, byte[] entries, List<byte[]> outboxes, int partIndex, boolean hasMoreParts) {
     private static final int MIN_COMPRESSED_BYTES = 256;
 
     /** Compression needs up to two more copies of a block on the heap. */
     private static final int MAX_COMPRESSED_BYTES = 32 << 20;
 
     private static final int SEGMENT_OVERHEAD_BYTES = 6;
+
+    public SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, List<byte[]> outboxes) {
+        this(shards, entryLengths, entries, outboxes, 0, false);
+    }
 
     /** The entries of all {@code segments} together must not exceed {@link Segment#MAX_ENTRIES_BYTES}. */
     public static SegmentBlock encodeSegments(List<Segment> segments) {
@@ -78,7 +84,12 @@ public record SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, Lis
                 entries.length == entryBytes ? entries : Compression.decompressBytes(entries, 0, (int) entryBytes));
         List<Segment> segments = new ArrayList<>(shards.length);
         for (int index = 0; index < shards.length; index++) {
-            segments.add(new Segment(shards[index], reader.readBytes(entryLengths[index]), outboxes.get(index)));
+            segments.add(new Segment(
+                    shards[index],
+                    reader.readBytes(entryLengths[index]),
+                    outboxes.get(index),
+                    partIndex,
+                    hasMoreParts));
         }
         return segments;
     }

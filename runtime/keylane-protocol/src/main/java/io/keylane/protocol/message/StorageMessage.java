@@ -28,10 +28,20 @@ public sealed interface StorageMessage extends Message {
      *
      * @param entries puts and deletes in the format of {@code Entries}
      * @param outbox the task's output of the epoch if this is its lowest shard, otherwise empty; opaque to storage
+     * @param partIndex a large segment is split between entries into parts, so that no node holds all of it in memory.
+     *     Each part is alone in its request and log record, and only the last one has the outbox.
      */
-    record Segment(int shard, byte[] entries, byte[] outbox) {
+    record Segment(int shard, byte[] entries, byte[] outbox, int partIndex, boolean hasMoreParts) {
         /** The longest {@code entries} that a store can apply. A longer one must never be committed. */
         public static final int MAX_ENTRIES_BYTES = 256 << 20;
+
+        public Segment(int shard, byte[] entries, byte[] outbox) {
+            this(shard, entries, outbox, 0, false);
+        }
+
+        public boolean isPart() {
+            return partIndex > 0 || hasMoreParts;
+        }
 
         /** Throws {@link IllegalArgumentException} if {@code entries} exceeds {@link #MAX_ENTRIES_BYTES}. */
         public void checkSize() {
@@ -95,9 +105,17 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
-    /** When the query {@code requestId} arrived, {@code shards} lacked the segment at {@code checkpoint} and no earlier one. */
-    record SegmentsMissing(Client client, long requestId, CheckpointId checkpoint, int[] shards)
+    /**
+     * When the query {@code requestId} arrived, {@code shards} lacked the segment at {@code checkpoint} and no earlier one.
+     *
+     * @param partIndexes for each of {@code shards}, the first part that it lacked
+     */
+    record SegmentsMissing(Client client, long requestId, CheckpointId checkpoint, int[] shards, int[] partIndexes)
             implements StorageMessage {
+        public SegmentsMissing(Client client, long requestId, CheckpointId checkpoint, int[] shards) {
+            this(client, requestId, checkpoint, shards, new int[shards.length]);
+        }
+
         @Override
         public TrafficClass getTrafficClass() {
             return TrafficClass.BULK;

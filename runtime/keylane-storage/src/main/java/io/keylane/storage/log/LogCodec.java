@@ -24,13 +24,17 @@ import java.util.zip.CRC32C;
  * payload: format version, record type (1 byte each), fields (variable-width numbers), padding
  * </pre>
  *
- * The header's checksum also covers the file name and the record's offset. So recovery can search for the next record
+ * A record with a part of a segment has version 2, and ends with the part's index and whether more follow. All others have
+ * version 1.
+ *
+ * <p>The header's checksum also covers the file name and the record's offset. So recovery can search for the next record
  * after a damaged one, and misplaced or stale disk blocks are never taken for records.
  */
 final class LogCodec {
     static final int HEADER_BYTES = 12;
 
     private static final int FORMAT_VERSION = 1;
+    private static final int PART_FORMAT_VERSION = 2;
     private static final int SEGMENTS_TYPE = 1;
     private static final int JOB_STATE_TYPE = 2;
     private static final int OUTBOXES_TYPE = 3;
@@ -41,8 +45,13 @@ final class LogCodec {
     static int writeRecord(ByteWriter writer, LogRecord record, String fileName, long fileOffset, int alignment) {
         int start = writer.getSize();
         writer.writeBytes(new byte[HEADER_BYTES]);
-        writer.writeByte(FORMAT_VERSION);
+        Segment part = record instanceof LogRecord.Segments segments ? segments.findPart() : null;
+        writer.writeByte(part == null ? FORMAT_VERSION : PART_FORMAT_VERSION);
         writeFields(writer, record);
+        if (part != null) {
+            writer.writeVarLong(part.partIndex());
+            writer.writeByte(part.hasMoreParts() ? 1 : 0);
+        }
         writer.writeBytes(new byte[Math.floorMod(-(fileOffset + writer.getSize() - start), alignment)]);
         int payloadLength = writer.getSize() - start - HEADER_BYTES;
         int payloadChecksum = computeChecksum(writer.getArray(), start + HEADER_BYTES, payloadLength);
@@ -72,9 +81,9 @@ final class LogCodec {
     static LogRecord readRecord(byte[] bytes, int start, int length) {
         ByteReader reader = new ByteReader(bytes, start + HEADER_BYTES, length - HEADER_BYTES);
         int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedBytesException(
-                    "Cannot read a log record with formatVersion=%d: expected %d".formatted(version, FORMAT_VERSION));
+        if (version != FORMAT_VERSION && version != PART_FORMAT_VERSION) {
+            throw new MalformedBytesException("Cannot read a log record with formatVersion=%d: expected %d or %d"
+                    .formatted(version, FORMAT_VERSION, PART_FORMAT_VERSION));
         }
         int type = reader.readByte();
         return switch (type) {
@@ -83,7 +92,7 @@ final class LogCodec {
                         readCheckpoint(reader),
                         readCheckpoint(reader),
                         reader.readSignedVarLong(),
-                        readList(reader, () -> readSegment(reader))));
+                        readList(reader, () -> readSegment(reader, version == PART_FORMAT_VERSION))));
             case JOB_STATE_TYPE ->
                 new LogRecord.JobState(
                         reader.readVarInt(),
@@ -120,8 +129,13 @@ final class LogCodec {
         writer.writeSizedBytes(segment.outbox(), 0, segment.outbox().length);
     }
 
-    private static Segment readSegment(ByteReader reader) {
-        return new Segment(reader.readVarInt(), reader.readSizedBytes(), reader.readSizedBytes());
+    private static Segment readSegment(ByteReader reader, boolean isPart) {
+        return new Segment(
+                reader.readVarInt(),
+                reader.readSizedBytes(),
+                reader.readSizedBytes(),
+                isPart ? reader.readVarInt() : 0,
+                isPart && reader.readByte() != 0);
     }
 
     private static void writeRange(ByteWriter writer, OutboxRange range) {

@@ -10,6 +10,8 @@ public final class LogEntry {
     private final String fileName;
     private final CheckpointId checkpoint;
     private final int[] shards;
+    private final int partIndex;
+    private final boolean hasMoreParts;
     private long offset;
     private int length;
 
@@ -24,6 +26,17 @@ public final class LogEntry {
         }
         checkpoint = batchCheckpoint;
         shards = segments.stream().mapToInt(Segment::shard).toArray();
+        partIndex = segments.isEmpty() ? 0 : segments.get(0).partIndex();
+        hasMoreParts = !segments.isEmpty() && segments.get(0).hasMoreParts();
+    }
+
+    /** Returns 0 unless the record has a later part of a segment. */
+    public int getPartIndex() {
+        return partIndex;
+    }
+
+    public boolean hasMoreParts() {
+        return hasMoreParts;
     }
 
     /** Returns a number that grows in log order, until the log is opened again. */

@@ -6,6 +6,7 @@ import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A record of a job's log. */
 public sealed interface LogRecord {
@@ -17,6 +18,13 @@ public sealed interface LogRecord {
 
     /** Segments that extended the chains of their shards. */
     record Segments(SegmentBatch batch) implements LogRecord {
+        /** Returns the record's only segment if that is a part of a larger one. */
+        public @Nullable Segment findPart() {
+            return batch.segments().size() == 1 && batch.segments().get(0).isPart()
+                    ? batch.segments().get(0)
+                    : null;
+        }
+
         @Override
         public long getWeightBytes() {
             long weightBytes = 0;

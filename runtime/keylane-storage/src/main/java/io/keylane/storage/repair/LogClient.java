@@ -179,8 +179,8 @@ final class LogClient {
     private SegmentRequest createSegmentRequest(long requestId, PageRequest request) {
         List<ShardTip> tips = request.repairs.stream()
                 .map(repair -> repair.shard)
-                .map(shard ->
-                        new ShardTip(shard.getIndex(), shard.getCommitted().epoch(), shard.getTip()))
+                .map(shard -> new ShardTip(
+                        shard.getIndex(), shard.getCommitted().epoch(), shard.getTip(), shard.getPartPosition()))
                 .toList();
         return new SegmentRequest(
                 job.getJobId(),

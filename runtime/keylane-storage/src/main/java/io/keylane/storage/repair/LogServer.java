@@ -4,6 +4,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
 import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.RepairMessage.PartPosition;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentResponse;
@@ -47,6 +48,7 @@ final class LogServer {
 
     void handleSegmentRequest(String peer, SegmentRequest request) {
         @Nullable CheckpointId[] tips = new CheckpointId[job.getShards().size()];
+        PartPosition[] parts = new PartPosition[tips.length];
         CheckpointId lowestTip = null;
         BitSet snapshotShards = new BitSet();
         for (ShardTip tip : request.tips()) {
@@ -56,6 +58,7 @@ final class LogServer {
             }
             if (shard.getHistory().getSegmentFloorEpoch() <= tip.committedEpoch()) {
                 tips[tip.shard()] = tip.tip();
+                parts[tip.shard()] = tip.parts();
                 lowestTip = lowestTip == null || lowestTip.isAfter(tip.tip()) ? tip.tip() : lowestTip;
             } else if (shard.getState() == ShardReplica.State.LIVE
                     && shard.getApplied().epoch() > tip.committedEpoch()) {
@@ -65,7 +68,7 @@ final class LogServer {
         List<Selection> selections = new ArrayList<>();
         boolean isLast = lowestTip == null
                 || (isWithinRate(request.isThrottled())
-                        && selectRecords(tips, lowestTip, request.maxPageBytes(), selections));
+                        && selectRecords(tips, parts, lowestTip, request.maxPageBytes(), selections));
 
         context.computeResult(context.getLogReadLoop(), () -> readBatches(selections), batches -> {
             if (request.isThrottled()) {
@@ -139,9 +142,13 @@ final class LogServer {
         return !isThrottled || throttle.allowsRequest(context.getNanos());
     }
 
-    /** Adds one page of the durable records after the tips, and returns whether these are all. */
+    /** Adds one page of the durable records after the tips, and returns whether these are all. It advances {@code parts}. */
     private boolean selectRecords(
-            @Nullable CheckpointId[] tips, CheckpointId lowestTip, int maxPageBytes, List<Selection> selections) {
+            @Nullable CheckpointId[] tips,
+            PartPosition[] parts,
+            CheckpointId lowestTip,
+            int maxPageBytes,
+            List<Selection> selections) {
         long selectedBytes = 0;
         for (LogFile file : job.getLog().getFiles()) {
             for (LogEntry entry :
@@ -149,7 +156,7 @@ final class LogServer {
                 if (!entry.getCheckpoint().isAfter(lowestTip) || !job.getLog().isDurable(entry)) {
                     continue;
                 }
-                BitSet shards = findNeededShards(entry, tips);
+                BitSet shards = findNeededShards(entry, tips, parts);
                 if (!shards.isEmpty()) {
                     // Not the lowest tip: repair may have put that shard's records much later in this log.
                     LogEntry firstEntry = selections.isEmpty() ? entry : selections.get(0).entry;
@@ -161,19 +168,23 @@ final class LogServer {
                         return false;
                     }
                     selections.add(new Selection(entry, shards));
+                    if (entry.hasMoreParts() || entry.getPartIndex() > 0) {
+                        parts[entry.getShards()[0]] = new PartPosition(entry.getCheckpoint(), entry.getPartIndex() + 1);
+                    }
                 }
             }
         }
         return true;
     }
 
-    private BitSet findNeededShards(LogEntry entry, @Nullable CheckpointId[] tips) {
+    private BitSet findNeededShards(LogEntry entry, @Nullable CheckpointId[] tips, PartPosition[] parts) {
         BitSet shards = new BitSet();
         CheckpointId checkpoint = entry.getCheckpoint();
         for (int shard : entry.getShards()) {
             CheckpointId tip = tips[shard];
             if (tip != null
                     && checkpoint.isAfter(tip)
+                    && parts[shard].isContinuedBy(checkpoint, entry.getPartIndex())
                     && job.getShards().get(shard).getHistory().isChainRecord(entry)) {
                 shards.set(shard);
             }

@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,8 @@ final class PeerReplicas {
 
         /** 0 unless the replica is current, because an import reports runs that it does not have yet. */
         long durableEpoch;
+
+        long loggedEpoch;
     }
 
     private final StorageContext context;
@@ -55,6 +59,9 @@ final class PeerReplicas {
     private final List<Map<String, Replica>> replicasByShard = new ArrayList<>();
     private final Map<Integer, String> learnersByShard = new HashMap<>();
     private final Map<String, IntList> shardsByPeer = new TreeMap<>();
+    /** The peers with a lower name that are discarding. Of several full nodes, only the first relies on the others' logs. */
+    private final Set<String> precedingPeers = new HashSet<>();
+
     private long nextReportNanos;
 
     /** No shard needs a merge barrier before this time, unless a report says otherwise. */
@@ -115,6 +122,8 @@ final class PeerReplicas {
         long[] durableEpochs = job.getShards().stream()
                 .mapToLong(shard -> shard.isOwned() ? getDurableEpoch(shard) : 0)
                 .toArray();
+        boolean isDiscarding = trimmer.isDiskFull()
+                || job.getShards().stream().anyMatch(shard -> hasDiscardedSegments(shard, durableEpochs));
         shardsByPeer.forEach((peer, shards) -> context.sendMessage(
                 peer,
                 new ReplicaReport(
@@ -133,7 +142,26 @@ final class PeerReplicas {
                                                         .get(shard)
                                                         .getApplied()
                                                         .epoch()))
-                                        .toArray())));
+                                        .toArray(),
+                        isDiscarding,
+                        precedingPeers.contains(peer) && trimmer.isDiskFull()
+                                ? shards.intStream()
+                                        .mapToLong(shard ->
+                                                getLoggedEpoch(job.getShards().get(shard), durableEpochs))
+                                        .toArray()
+                                : new long[0])));
+    }
+
+    private static boolean hasDiscardedSegments(ShardReplica shard, long[] durableEpochs) {
+        return shard.isOwned()
+                && shard.getState() == ShardReplica.State.LIVE
+                && shard.getHistory().getSegmentFloorEpoch() > durableEpochs[shard.getIndex()];
+    }
+
+    private static long getLoggedEpoch(ShardReplica shard, long[] durableEpochs) {
+        return shard.getState() == ShardReplica.State.LIVE && !hasDiscardedSegments(shard, durableEpochs)
+                ? shard.getApplied().epoch()
+                : 0;
     }
 
     private long getDurableEpoch(ShardReplica shard) {
@@ -149,6 +177,12 @@ final class PeerReplicas {
     }
 
     void handleReport(String peer, ReplicaReport report) {
+        if (report.isDiscarding()
+                && peer.compareTo(context.getEnvironment().getEndpoint().name()) < 0) {
+            precedingPeers.add(peer);
+        } else {
+            precedingPeers.remove(peer);
+        }
         List<Long> flushedShards = new ArrayList<>();
         long nowNanos = context.getNanos();
         for (int index = 0; index < Math.min(report.shards().length, report.durableEpochs().length); index++) {
@@ -162,9 +196,15 @@ final class PeerReplicas {
                 replica.commonEpoch = replica.isAhead ? replica.commonEpoch : durableEpoch;
                 replica.durableEpoch = replica.isCurrent ? durableEpoch : 0;
                 nextBarrierNanos = (replica.isAhead || !replica.isCurrent) ? nowNanos : nextBarrierNanos;
-                long peerEpoch = replica.durableEpoch;
-                for (Replica other : getReplicas(shard).values()) {
-                    peerEpoch = Math.min(peerEpoch, other.durableEpoch);
+                replica.loggedEpoch = index < report.loggedEpochs().length ? report.loggedEpochs()[index] : 0;
+                long peerEpoch = Long.MAX_VALUE;
+                for (Map.Entry<String, Replica> entry : getReplicas(shard).entrySet()) {
+                    Replica other = entry.getValue();
+                    peerEpoch = Math.min(
+                            peerEpoch,
+                            precedingPeers.contains(entry.getKey())
+                                    ? 0
+                                    : Math.max(other.durableEpoch, other.loggedEpoch));
                 }
                 shard.setPeerDurableEpoch(peerEpoch);
                 if (index < report.requestedFlushEpochs().length

@@ -7,18 +7,26 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Removes one job's erased entries from this node's log and store. Thread ownership: the main loop. */
 public final class JobPurges {
     private static final int MAX_PURGE_COUNT = 64;
 
+    /** It changes whenever the shard gets entries that it has not staged itself after the erasure. */
+    private record ShardVersion(ShardReplica shard, boolean isOwned, long generation) {}
+
     private static final class Purge {
+        final Set<ShardVersion> shards;
+        final boolean hasRewritten;
         final CompletableFuture<Boolean> storeResult;
         boolean isAwaitingDeletions;
         boolean areFilesDeleted;
 
-        Purge(CompletableFuture<Boolean> storeResult) {
+        Purge(Set<ShardVersion> shards, boolean hasRewritten, CompletableFuture<Boolean> storeResult) {
+            this.shards = shards;
+            this.hasRewritten = hasRewritten;
             this.storeResult = storeResult;
         }
     }
@@ -64,6 +72,12 @@ public final class JobPurges {
         return purge.areFilesDeleted ? "" : "the deletion of log files";
     }
 
+    /** Returns whether that round has a shard that the previous round had not purged. */
+    public boolean hasRewritten(long purgeId) {
+        Purge purge = purges.get(purgeId);
+        return purge != null && purge.hasRewritten;
+    }
+
     private String startPurge(PurgeRequest request) {
         boolean isCurrent = control.createReport().placementVersion() > 0
                 && job.getProgress().getPublishedEpoch() >= request.checkpoint().epoch()
@@ -77,16 +91,22 @@ public final class JobPurges {
         if (purges.size() == MAX_PURGE_COUNT) {
             purges.remove(purges.keySet().iterator().next());
         }
-        List<Long> storeShards = Arrays.stream(request.shards())
+        List<ShardVersion> shards = Arrays.stream(request.shards())
                 .mapToObj(job::findShard)
                 .filter(Objects::nonNull)
-                .map(ShardReplica::getStoreShard)
+                .map(shard -> new ShardVersion(shard, shard.isOwned(), shard.getGeneration()))
+                .toList();
+        Purge previous = purges.get(request.purgeId() - 1);
+        Set<ShardVersion> purgedShards = previous != null && previous.areFilesDeleted ? previous.shards : Set.of();
+        List<Long> storeShards = shards.stream()
+                .filter(version -> !purgedShards.contains(version))
+                .map(version -> version.shard.getStoreShard())
                 .toList();
         CompletableFuture<Boolean> storeResult = new CompletableFuture<>();
-        purges.put(request.purgeId(), new Purge(storeResult));
+        purges.put(request.purgeId(), new Purge(Set.copyOf(shards), !storeShards.isEmpty(), storeResult));
         // The apply loop first finishes the deletion of shards that have moved away.
         context.runTask(context.getApplyLoop(), () -> purgeStore(context, request, storeShards, storeResult));
-        if (request.shards().length > 0) {
+        if (!storeShards.isEmpty()) {
             trimmer.purgeFiles();
         }
         return "its store";

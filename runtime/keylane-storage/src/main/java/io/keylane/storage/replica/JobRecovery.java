@@ -29,6 +29,11 @@ public final class JobRecovery {
             job.setStoredPosition(shard, store.getPosition(storeShard).checkpoint());
             shard.durable = store.getDurablePosition(storeShard).checkpoint();
         }
+        // The deletion of a job frees only the imports of the shards that it knows.
+        for (long storeShard : store.listImports()) {
+            jobs.computeIfAbsent(ShardReplica.getJobId(storeShard), jobId -> new JobReplica(context, jobId))
+                    .getOrCreateShard(ShardReplica.getIndex(storeShard));
+        }
         LogRecovery logs = new LogRecovery(context);
         logs.getJobIds().forEach(loggedId -> jobs.computeIfAbsent(loggedId, jobId -> new JobReplica(context, jobId)));
         for (JobReplica job : jobs.values()) {
@@ -65,7 +70,16 @@ public final class JobRecovery {
             if (batch.checkpoint().isAfter(shard.applied)) {
                 job.extendChain(segment, batch.parent(), position, entry, false);
             } else {
-                shard.getHistory().addSegment(batch.checkpoint(), batch.parent(), entry, segment.outbox().length > 0);
+                List<LogEntry> earlierParts = shard.addRecord(entry, batch.parent());
+                if (earlierParts != null) {
+                    shard.getHistory()
+                            .addSegment(
+                                    batch.checkpoint(),
+                                    batch.parent(),
+                                    earlierParts,
+                                    entry,
+                                    segment.outbox().length > 0);
+                }
             }
         }
     }

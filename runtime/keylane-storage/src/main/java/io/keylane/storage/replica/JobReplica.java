@@ -6,9 +6,9 @@ import io.keylane.protocol.message.RepairMessage.OutboxRange;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.storage.log.LogEntry;
+import io.keylane.storage.log.LogFile;
 import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.log.SegmentLog;
-import io.keylane.storage.replica.ShardReplica.Link;
 import io.keylane.storage.replica.ShardReplica.State;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.ShardPosition;
@@ -161,7 +161,9 @@ public final class JobReplica {
         List<Segment> segments = new ArrayList<>(batch.segments().size());
         for (Segment segment : batch.segments()) {
             ShardReplica shard = findShard(segment.shard());
-            if (shard != null && shard.isOwned() && shard.findLink(batch.checkpoint(), batch.parent()) == Link.NEXT) {
+            if (shard != null
+                    && shard.isOwned()
+                    && shard.isContinuedBy(batch.checkpoint(), batch.parent(), segment.partIndex())) {
                 segments.add(segment);
             }
         }
@@ -181,18 +183,24 @@ public final class JobReplica {
     /** Stages a logged segment if it continues its shard's chain. */
     void extendChain(Segment segment, CheckpointId parent, ShardPosition position, LogEntry entry, boolean isCached) {
         ShardReplica shard = getOrCreateShard(segment.shard());
-        if (shard.findLink(position.checkpoint(), parent) != Link.NEXT) {
+        List<LogEntry> earlierParts = shard.isContinuedBy(position.checkpoint(), parent, segment.partIndex())
+                ? shard.addRecord(entry, parent)
+                : null;
+        if (earlierParts == null) {
             return;
         }
         if (!parent.equals(shard.getTip())) {
             discardSegments(shard.staged);
         }
         byte[] entries = segment.entries();
-        boolean isInMemory =
-                entries.length == 0 || (isCached && !isDeferring(shard) && applier.tryReserveMemory(entries.length));
-        shard.staged.add(
-                new StagedSegment(shard, parent, position, entry, entries.length, isInMemory ? entries : null));
-        shard.getHistory().addSegment(position.checkpoint(), parent, entry, segment.outbox().length > 0);
+        boolean isInMemory = entries.length == 0
+                || (isCached
+                        && earlierParts.isEmpty()
+                        && !isDeferring(shard)
+                        && applier.tryReserveMemory(entries.length));
+        shard.staged.add(new StagedSegment(
+                shard, parent, position, earlierParts, entry, entries.length, isInMemory ? entries : null));
+        shard.getHistory().addSegment(position.checkpoint(), parent, earlierParts, entry, segment.outbox().length > 0);
         commitStagedSegments(shard);
     }
 
@@ -265,6 +273,15 @@ public final class JobReplica {
         shard.getHistory().resetTo(shard.durable);
     }
 
+    /** Precedes the deletion of {@code file}, so that no segment is completed whose first parts are gone. */
+    void discardIncompleteSegments(LogFile file) {
+        for (ShardReplica shard : shards) {
+            if (shard.incompleteSegment != null && shard.incompleteSegment.hasPartIn(file)) {
+                shard.incompleteSegment = null;
+            }
+        }
+    }
+
     /** Rewinds each chain that ends in an aborted attempt, so that no later segment continues a deleted one. */
     void discardAbortedSegments() {
         for (ShardReplica shard : shards) {
@@ -314,6 +331,7 @@ public final class JobReplica {
             invalidateEntries(shard, State.LIVE);
             shardsWithoutMajority.clear(shard.getIndex());
             discardSegments(shard.deferred);
+            shard.incompleteSegment = null;
             discardSegments(shard.staged);
             setStoredPosition(shard, CheckpointId.INITIAL);
             shard.getHistory().resetTo(CheckpointId.INITIAL);

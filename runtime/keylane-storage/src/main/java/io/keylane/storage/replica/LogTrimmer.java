@@ -15,7 +15,7 @@ import java.util.List;
  * aborted segments is deleted at once, wherever it is.
  *
  * <p>The limits shrink with the disk's free space, so that a flush always fits. If the disk is full nevertheless, the log
- * also gives up the segments that all other replicas have flushed.
+ * also gives up the segments that all other replicas have flushed, or keep in their logs for this node.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -30,6 +30,9 @@ public final class LogTrimmer {
     /** Below this share of a log file's size, the free space is too small for a flush. */
     private static final int FULL_DISK_DIVISOR = 8;
 
+    /** A full disk requests no flush for this many times {@code lagNanos}, so that its peers can answer first. */
+    private static final int FULL_DISK_DELAY_FACTOR = 10;
+
     private final StorageContext context;
     private final JobReplica job;
     private final SegmentLog log;
@@ -37,6 +40,12 @@ public final class LogTrimmer {
 
     /** Files up to this number hold erased entries, so they are deleted as soon as no recovery needs them. */
     private long lastPurgedFileNumber;
+
+    /** The opening, or the last time at which the disk was not full. */
+    private long lastSpaceNanos;
+
+    /** Whether the last poll has left a shard whose entries are in neither a run nor the log. */
+    private boolean hasDiscardedSegments;
 
     private boolean isPolling;
     private long nextPollNanos;
@@ -58,6 +67,7 @@ public final class LogTrimmer {
         this.log = job.getLog();
         this.settings = context.getSettings().log();
         this.nextPollNanos = context.getNanos();
+        this.lastSpaceNanos = context.getNanos();
     }
 
     /** Starts to delete all current files. */
@@ -74,11 +84,14 @@ public final class LogTrimmer {
     public void trimLog() {
         measureDisk();
         deleteAbortedFiles();
+        lastSpaceNanos = isDiskFull() ? lastSpaceNanos : context.getNanos();
         long appendedBytes = deletedBytes + getWeightBytes();
         // A poll visits every shard, so it waits until time has passed or the log has grown.
         boolean isDue = context.getNanos() - nextPollNanos >= 0 || appendedBytes >= nextPollBytes;
         boolean isLarge = isPurging() || getWeightBytes() > Math.min(getRetainedBytes(), getFlushBytes(0));
-        if (isPolling || !isDue || !isLarge || log.getFiles().size() < 2) {
+        if (isPolling
+                || !isDue
+                || (!hasDiscardedSegments && (!isLarge || log.getFiles().size() < 2))) {
             return;
         }
         isPolling = true;
@@ -98,6 +111,7 @@ public final class LogTrimmer {
             suspendLongImports();
             job.releaseSupersededShards();
             deleteFiles();
+            hasDiscardedSegments = job.getShards().stream().anyMatch(LogTrimmer::hasDiscardedSegments);
             requestFlushes();
         });
     }
@@ -181,6 +195,12 @@ public final class LogTrimmer {
     }
 
     private boolean needsFile(ShardReplica shard, LogFile file) {
+        if (!isDiskFull()
+                && shard.incompleteSegment != null
+                && shard.getPartPosition().partCount() > 0
+                && shard.incompleteSegment.hasPartIn(file)) {
+            return true;
+        }
         if (job.isSuperseded(shard)
                 || !shard.getTip().isAfter(shard.durable)
                 || !file.getMaxCheckpoint().isAfter(shard.durable)) {
@@ -207,6 +227,7 @@ public final class LogTrimmer {
             }
             job.getShards().forEach(shard -> shard.getHistory().discardThrough(file.getMaxEpoch()));
             deletedBytes += file.getWeightBytes();
+            job.discardIncompleteSegments(file);
             log.deleteOldestFile();
         }
     }
@@ -224,6 +245,7 @@ public final class LogTrimmer {
             CheckpointId minCheckpoint = file.getMinCheckpoint();
             if (hasLaterState && file.getMaxCheckpoint().attempt() < minLaterAttempt && isAborted(file)) {
                 job.discardAbortedSegments();
+                job.discardIncompleteSegments(file);
                 deletedBytes += file.getWeightBytes();
                 log.deleteFile(file);
             } else if (file.hasUnreadableBytes()) {
@@ -252,18 +274,33 @@ public final class LogTrimmer {
 
     /** Asks the store to flush each shard that holds too much of the log. */
     private void requestFlushes() {
+        // A failed flush closes the store, and with it the log.
+        if (isDiskFull()
+                && context.getNanos() - lastSpaceNanos
+                        < FULL_DISK_DELAY_FACTOR
+                                * context.getSettings().repair().lagNanos()) {
+            return;
+        }
         List<Long> storeShards = new ArrayList<>();
         for (ShardReplica shard : job.getShards()) {
             // Before the placement, a flush would start at once, and fail the store before a peer could report.
             if (shard.applied.isAfter(shard.durable)
                     && (shard.isOwned() || !isDiskFull())
-                    && (isPurging() || getBytesAfter(shard.durable) >= getFlushBytes(shard.getIndex()))) {
+                    && (isPurging()
+                            || hasDiscardedSegments(shard)
+                            || getBytesAfter(shard.durable) >= getFlushBytes(shard.getIndex()))) {
                 storeShards.add(shard.getStoreShard());
             }
         }
         if (!storeShards.isEmpty()) {
             context.runTask(context.getApplyLoop(), () -> context.getStore().requestFlush(storeShards));
         }
+    }
+
+    private static boolean hasDiscardedSegments(ShardReplica shard) {
+        return shard.state == ShardReplica.State.LIVE
+                && shard.applied.isAfter(shard.durable)
+                && shard.getHistory().getSegmentFloorEpoch() > shard.durable.epoch();
     }
 
     /** The limits are spread over the last quarter of {@code flushBytes}, so that shards do not flush together. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RecoveredSegments {
     /** The segments of one log record. */
     private static final class Batch {
+        final List<LogEntry> earlierParts;
         final LogEntry logEntry;
         final CheckpointId parent;
         final ShardPosition position;
@@ -26,6 +27,7 @@ final class RecoveredSegments {
         int valueCount;
 
         Batch(StagedSegment segment) {
+            earlierParts = segment.earlierParts();
             logEntry = segment.logEntry();
             parent = segment.parent();
             position = segment.position();
@@ -75,6 +77,7 @@ final class RecoveredSegments {
                         shards.get(batch.values[index]),
                         batch.parent,
                         batch.position,
+                        batch.earlierParts,
                         batch.logEntry,
                         entryBytes,
                         entryBytes == 0 ? NO_ENTRIES : null));

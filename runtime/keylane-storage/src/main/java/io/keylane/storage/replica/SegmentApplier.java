@@ -2,6 +2,7 @@ package io.keylane.storage.replica;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.storage.log.LogEntry;
 import io.keylane.storage.log.LogReader;
 import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.log.SegmentLog;
@@ -194,8 +195,9 @@ public final class SegmentApplier {
     }
 
     private boolean tryApplySegment(StagedSegment segment, LogReader reader) {
+        long storeShard = segment.shard().getStoreShard();
         byte[] entries = segment.entries();
-        if (entries == null) {
+        if (entries == null && segment.earlierParts().isEmpty()) {
             Segment logged =
                     reader.readSegment(segment.logEntry(), segment.shard().getIndex());
             if (logged == null) {
@@ -204,13 +206,35 @@ public final class SegmentApplier {
             entries = logged.entries();
         }
         try {
-            context.getStore().applySegment(segment.shard().getStoreShard(), segment.position(), entries);
-            epochSnapshots.openDueSnapshots(segment.shard().getStoreShard());
+            if (entries == null) {
+                context.getStore()
+                        .applySegmentParts(
+                                storeShard,
+                                segment.position(),
+                                segment.earlierParts().size() + 1,
+                                partIndex -> readPart(segment, partIndex));
+            } else {
+                context.getStore().applySegment(storeShard, segment.position(), entries);
+            }
+            epochSnapshots.openDueSnapshots(storeShard);
             return true;
         } catch (StoreException exception) {
             context.recordCorruption(exception);
             return false;
         }
+    }
+
+    private byte[] readPart(StagedSegment segment, int partIndex) {
+        List<LogEntry> earlierParts = segment.earlierParts();
+        LogEntry entry = partIndex < earlierParts.size() ? earlierParts.get(partIndex) : segment.logEntry();
+        Segment part = new LogReader(context).readSegment(entry, segment.shard().getIndex());
+        if (part == null) {
+            throw new StoreException(
+                    "Cannot read partIndex=%d of a segment from %s".formatted(partIndex, entry.getFileName()),
+                    true,
+                    null);
+        }
+        return part.entries();
     }
 
     private void completeBatch(List<QueuedSegment> batch, BatchResult result) {

@@ -3,6 +3,7 @@ package io.keylane.storage.replica;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.message.RepairMessage.PartPosition;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.Segment;
@@ -28,7 +29,8 @@ import java.util.TreeMap;
 /**
  * Handles the stage requests of one job. A segment is acknowledged once it and all its ancestors are durable. An
  * orphan, whose parent is missing, waits in bounded memory until the parent arrives from the worker or from a peer. A
- * request that finds the backlog full waits in the same buffer.
+ * request that finds the backlog full waits in the same buffer. A part of a large segment never waits: it is dropped, and
+ * its worker continues from it after a query.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -97,6 +99,7 @@ public final class SegmentStager {
         }
         IntList loggedShards = new IntArrayList();
         IntList missingShards = new IntArrayList();
+        IntList partIndexes = new IntArrayList();
         for (int index : query.shards()) {
             ShardReplica shard = job.findShard(index);
             if (shard == null || !shard.isOwned()) {
@@ -107,13 +110,19 @@ public final class SegmentStager {
                 loggedShards.add(index);
             } else if (link == Link.NEXT && !heldShards.get(index)) {
                 missingShards.add(index);
+                PartPosition parts = shard.getPartPosition();
+                partIndexes.add(parts.checkpoint().equals(query.checkpoint()) ? parts.partCount() : 0);
             }
         }
         if (!missingShards.isEmpty()) {
             context.sendMessage(
                     senderName,
                     new SegmentsMissing(
-                            query.client(), query.requestId(), query.checkpoint(), missingShards.toIntArray()));
+                            query.client(),
+                            query.requestId(),
+                            query.checkpoint(),
+                            missingShards.toIntArray(),
+                            partIndexes.toIntArray()));
         }
         // During a stall, each repetition of the query would add an acknowledgment that waits in memory.
         if (!loggedShards.isEmpty() && !job.getLog().isStalled()) {
@@ -233,6 +242,10 @@ public final class SegmentStager {
 
     /** Evicts the oldest epochs first: peers have those, and the newest ones join the chain to the live stream. */
     private void holdOrphan(PendingRequest orphan) {
+        if (new LogRecord.Segments(orphan.batch).findPart() != null) {
+            sendResponse(orphan, Status.UNAVAILABLE, new int[0]);
+            return;
+        }
         orphansByParent
                 .computeIfAbsent(orphan.batch.parent(), parent -> new ArrayList<>())
                 .add(orphan);
@@ -308,6 +321,12 @@ public final class SegmentStager {
         long entryCount = 0;
 
         for (Segment segment : segments) {
+            if (segment.partIndex() < 0
+                    || (segment.isPart() && (segments.size() > 1 || segment.entries().length == 0))) {
+                throw new MalformedBytesException(
+                        "partIndex=%d of shard=%d must have entries, and be alone in its request"
+                                .formatted(segment.partIndex(), segment.shard()));
+            }
             for (int offset = 0; offset < segment.entries().length; entryCount++) {
                 offset = Entries.findEntryEnd(segment.entries(), offset);
             }

@@ -46,9 +46,15 @@ public final class ShardHistory {
                 .toList();
     }
 
-    void addSegment(CheckpointId checkpoint, CheckpointId parent, LogEntry entry, boolean hasOutbox) {
+    void addSegment(
+            CheckpointId checkpoint,
+            CheckpointId parent,
+            List<LogEntry> earlierParts,
+            LogEntry entry,
+            boolean hasOutbox) {
         rewindTo(parent);
-        firstSequenceNumber = Math.min(firstSequenceNumber, entry.getSequenceNumber());
+        firstSequenceNumber = Math.min(
+                firstSequenceNumber, (earlierParts.isEmpty() ? entry : earlierParts.get(0)).getSequenceNumber());
         if (parent.attempt() != checkpoint.attempt()) {
             attemptParent = parent;
         }

@@ -1,6 +1,8 @@
 package io.keylane.storage.replica;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RepairMessage.PartPosition;
+import io.keylane.storage.log.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ public final class ShardReplica {
     /** The committed segments that were logged during an import, until the applier gets them. */
     final ArrayDeque<StagedSegment> deferred = new ArrayDeque<>(0);
 
+    @Nullable
+    IncompleteSegment incompleteSegment;
+
     /** Set for an import whose segments would hold too much of the log. */
     boolean isLoggingSuspended;
 
@@ -51,7 +56,7 @@ public final class ShardReplica {
     List<String> replicas = List.of();
     long generation;
 
-    /** The other replicas have reported runs through this epoch. */
+    /** The other replicas have reported runs, or log records that they keep, through this epoch. */
     long peerDurableEpoch;
 
     /** What the shard must reach before it answers; null until the placement and a directive have arrived. */
@@ -154,6 +159,43 @@ public final class ShardReplica {
             return checkpoint.attempt() == tip.attempt() ? Link.DUPLICATE : Link.OBSOLETE;
         }
         return parent.equals(tip) || parent.equals(committed) ? Link.NEXT : Link.GAP;
+    }
+
+    /** Returns the logged parts of a segment that would continue the chain. */
+    public PartPosition getPartPosition() {
+        IncompleteSegment segment = incompleteSegment;
+        return segment != null && findLink(segment.checkpoint, segment.parent) == Link.NEXT
+                ? segment.getPosition()
+                : PartPosition.NONE;
+    }
+
+    /** Returns whether that segment, or its part {@code partIndex}, is what the chain needs next. */
+    boolean isContinuedBy(CheckpointId checkpoint, CheckpointId parent, int partIndex) {
+        return findLink(checkpoint, parent) == Link.NEXT && getPartPosition().isContinuedBy(checkpoint, partIndex);
+    }
+
+    /**
+     * Adds a logged record of this shard. If that completes a segment, it returns the records of the earlier parts, of which
+     * most segments have none. Otherwise it returns null.
+     */
+    @Nullable
+    List<LogEntry> addRecord(LogEntry entry, CheckpointId parent) {
+        if (entry.getPartIndex() == 0) {
+            incompleteSegment = entry.hasMoreParts() ? new IncompleteSegment(entry.getCheckpoint(), parent) : null;
+            if (incompleteSegment == null) {
+                return List.of();
+            }
+        }
+        IncompleteSegment segment = incompleteSegment;
+        if (segment == null
+                || !segment.getPosition().equals(new PartPosition(entry.getCheckpoint(), entry.getPartIndex()))) {
+            return null;
+        } else if (entry.hasMoreParts()) {
+            segment.parts.add(entry);
+            return null;
+        }
+        incompleteSegment = null;
+        return segment.parts;
     }
 
     /** Returns whether the shard has caught up, unpublished outboxes included, and so may acknowledge and answer. */

@@ -146,9 +146,11 @@ final class DigestServer {
                 closeSessions(other -> other.key.initiator.equals(initiator) && other.key.batchId != key.batchId);
             }
             ShardReplica shard = job == null ? null : job.findShard(request.shard());
+            // A snapshot needs a flush, whose failure on a full disk would close the store before the log is trimmed.
             if (job == null
                     || shard == null
                     || !job.isServing(shard)
+                    || !job.getLog().getFailure().isEmpty()
                     || (!request.isForCopy() && countOtherBatches(initiator) >= MAX_BATCH_COUNT)) {
                 return new DigestResponse(key.batchId, true, "", key.shard, 0, false);
             }

@@ -132,10 +132,10 @@ final class LogRecoveryTest {
 
     @Test
     void refusesUnknownFormatVersion() {
-        fileBytes[LogCodec.HEADER_BYTES] = 2;
+        fileBytes[LogCodec.HEADER_BYTES] = 3;
 
         assertThatThrownBy(() -> LogCodec.readRecord(fileBytes, 0, endOffsets.get(0)))
-                .hasMessageContaining("formatVersion=2");
+                .hasMessageContaining("formatVersion=3");
     }
 
     private int findRecordIndex(int offset) {

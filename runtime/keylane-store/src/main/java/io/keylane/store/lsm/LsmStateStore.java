@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -240,6 +241,11 @@ public final class LsmStateStore implements StateStore {
             shard.checkIntact();
             writeBuffer.appendSegment(shard, position, entries, parsedSegment);
         }
+    }
+
+    @Override
+    public void applySegmentParts(long shardId, ShardPosition position, int partCount, IntFunction<byte[]> partReader) {
+        new LargeSegmentWriter(context, writeBuffer, flusher).applyParts(shardId, position, partCount, partReader);
     }
 
     @Override

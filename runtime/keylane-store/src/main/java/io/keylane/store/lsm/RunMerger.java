@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
+import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.KeySample;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
@@ -37,6 +38,7 @@ final class RunMerger {
     private final Scratch scratch;
     private final RunWriter writer;
     private final CursorMerger merger;
+    private boolean keepsTombstones;
     private long workBytes;
     private long reclaimedExpiry = Long.MIN_VALUE;
 
@@ -76,6 +78,29 @@ final class RunMerger {
         long startWatermark = previousWatermark == RunStatistics.UNKNOWN_WATERMARK ? watermark : previousWatermark;
         return new RunMerger(
                 context, sealed.shard(), sources, 0, sealed.shard().view.runs(), startWatermark, watermark, scratch);
+    }
+
+    /** Writes one part of a segment as it is, for {@link #createPartMerge}. */
+    static RunMerger createPartFlush(StoreContext context, Shard shard, Memtable part, Scratch scratch) {
+        List<SortedCursor> sources = List.of(part.openCursor(Keys.EMPTY, Keys.EMPTY));
+        long watermark = RunStatistics.UNKNOWN_WATERMARK;
+        RunMerger flush = new RunMerger(context, shard, sources, 0, new Run[0], watermark, watermark, scratch);
+        flush.keepsTombstones = true;
+        return flush;
+    }
+
+    /** Merges the runs of a segment's parts, newest first, for a shard that has no entries in memtables. */
+    static RunMerger createPartMerge(
+            StoreContext context, Shard shard, List<Run> parts, long watermark, Scratch scratch) {
+        List<SortedCursor> sources = parts.stream()
+                .map(part -> part.openCursor().raiseReclaimedExpiry(watermark))
+                .toList();
+        long previousWatermark = shard.position.watermark();
+        long startWatermark = previousWatermark == RunStatistics.UNKNOWN_WATERMARK ? watermark : previousWatermark;
+        long inputBytes = CompactionPolicy.sumDataBytes(
+                parts.stream().map(Run::getStatistics).toList());
+        return new RunMerger(
+                context, shard, sources, inputBytes, shard.view.runs(), startWatermark, watermark, scratch);
     }
 
     static RunMerger createMerge(StoreContext context, Compactor.Merge merge, Scratch scratch) {
@@ -158,7 +183,7 @@ final class RunMerger {
         if (olderRuns.length > 0) {
             shard.demand.countMergeQuery(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength(), hash);
         }
-        if (mayContainKey(olderRuns, entry, hash)) {
+        if (keepsTombstones || mayContainKey(olderRuns, entry, hash)) {
             // A deleted or expired entry must go on hiding older values of its key.
             writer.addTombstone(entry, hash);
         }

@@ -267,6 +267,14 @@ final class WriteBuffer {
         flushQueue.queueMemtable(detachMemtable(shard, snapshots));
     }
 
+    /** Moves a shard without memtables to {@code position}, and returns an empty one for a finished run to replace at once. */
+    SealedMemtable skipMemtable(Shard shard, ShardPosition position) {
+        // No flush will update the cached entries.
+        shard.cacheVersion = CachedLookups.Version.UNCACHED;
+        shard.position = position;
+        return detachMemtable(shard, List.of());
+    }
+
     private SealedMemtable detachMemtable(Shard shard, List<RunSnapshot> snapshots) {
         Memtable memtable = getActiveMemtable(shard);
         addActiveBytes(shard, -memtable.getMemoryBytes());

@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * A deterministic store without threads or files. Only
@@ -178,6 +180,13 @@ public final class MemoryStateStore implements StateStore {
         if (target.minExpiry <= position.watermark()) {
             target.deleteExpiredEntries();
         }
+    }
+
+    @Override
+    public void applySegmentParts(long shard, ShardPosition position, int partCount, IntFunction<byte[]> partReader) {
+        ByteWriter entries = new ByteWriter();
+        IntStream.range(0, partCount).mapToObj(partReader).forEach(entries::writeBytes);
+        applySegment(shard, position, entries.toByteArray());
     }
 
     private Shard getMutableShard(long shard) {

@@ -59,7 +59,9 @@ public final class StagingObserver {
         stagingIndexes.putIfAbsent(request.checkpoint(), stagingIndexes.size());
         Map<Integer, byte[]> shardOutboxes = outboxes.computeIfAbsent(request.checkpoint(), unused -> new TreeMap<>());
         for (Segment segment : request.decodeSegments()) {
-            shardOutboxes.put(segment.shard(), OutboxCodec.decodeOutbox(segment.outbox()));
+            if (!segment.hasMoreParts()) {
+                shardOutboxes.put(segment.shard(), OutboxCodec.decodeOutbox(segment.outbox()));
+            }
         }
     }
 

@@ -5,6 +5,8 @@ import io.keylane.protocol.testing.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ public abstract class Host {
     private final SimulatedCluster simulation;
     private final String name;
     private final List<LoopDelay> loopDelays = new ArrayList<>();
+    private final Map<String, Long> stallEndNanosByPrefix = new TreeMap<>();
     private boolean isRetired;
 
     Host(SimulatedCluster simulation, String name) {
@@ -76,6 +79,11 @@ public abstract class Host {
         return () -> loopDelays.remove(delay);
     }
 
+    /** Runs no action of the loops whose names start with {@code prefix} before {@code endNanos}, also in later processes. */
+    public final void stallLoops(String prefix, long endNanos) {
+        stallEndNanosByPrefix.merge(prefix, endNanos, Math::max);
+    }
+
     public final boolean isRunning() {
         return findNode() != null;
     }
@@ -101,6 +109,11 @@ public abstract class Host {
         for (LoopDelay delay : loopDelays) {
             if (loopName.startsWith(delay.prefix())) {
                 delayNanos += random.nextLong(delay.maxNanos() / 4, delay.maxNanos() + 1);
+            }
+        }
+        for (Map.Entry<String, Long> stall : stallEndNanosByPrefix.entrySet()) {
+            if (loopName.startsWith(stall.getKey())) {
+                delayNanos = Math.max(delayNanos, stall.getValue() - simulation.getNanos());
             }
         }
         return delayNanos;

@@ -37,6 +37,7 @@ public final class StorageHost extends Host {
             "deleteFile",
             "syncDirectory",
             "applySegment",
+            "applySegmentParts",
             "requestFlush",
             "deleteShard",
             "openImport",
@@ -206,7 +207,7 @@ public final class StorageHost extends Host {
             StoreConfiguration configuration = cluster.findStoreConfiguration();
             StateStore store = configuration == null ? disk.openStore() : openProductionStore(configuration);
             return observeCalls(StateStore.class, store, (methodName, arguments) -> {
-                if (methodName.equals("applySegment")) {
+                if (methodName.startsWith("applySegment")) {
                     checkShard(store, (Long) arguments[0]);
                 } else if (methodName.equals("finishImports")) {
                     ((List<?>) arguments[0])

@@ -1,0 +1,92 @@
+package io.keylane.store.lsm;
+
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StoreException;
+import io.keylane.store.memtable.Memtable;
+import io.keylane.store.memtable.ParsedSegment;
+import io.keylane.store.run.Run;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one segment with the memory of one part. Each part becomes a run that no reader and no manifest knows, and the
+ * merge of those joins the shard in one step. So the shard's runs never hold only some parts.
+ *
+ * <p>Thread ownership: the thread that applies segments, without the {@link StoreLock}.
+ */
+final class LargeSegmentWriter {
+    private final StoreContext context;
+    private final StoreLock lock;
+    private final WriteBuffer writeBuffer;
+    private final Flusher flusher;
+    private final Counter flushedBytes;
+    private final RunMerger.Scratch scratch = new RunMerger.Scratch();
+
+    LargeSegmentWriter(StoreContext context, WriteBuffer writeBuffer, Flusher flusher) {
+        this.context = context;
+        this.lock = context.lock();
+        this.writeBuffer = writeBuffer;
+        this.flusher = flusher;
+        this.flushedBytes = context.meters().counter("keylane.store.flushed.bytes");
+    }
+
+    void applyParts(long shardId, ShardPosition position, int partCount, IntFunction<byte[]> partReader) {
+        Shard shard;
+        try (var unused = lock.acquire()) {
+            lock.checkRunning();
+            shard = context.shards().getOrCreateShard(shardId);
+            shard.checkIntact();
+            flushMemtables(shard);
+        }
+        List<Run> parts = new ArrayList<>();
+        try {
+            for (int partIndex = 0; partIndex < partCount; partIndex++) {
+                Run part = writeRun(RunMerger.createPartFlush(
+                        context, shard, createMemtable(partReader.apply(partIndex)), scratch));
+                parts.addAll(0, Stream.ofNullable(part).toList());
+            }
+            Run run = writeRun(RunMerger.createPartMerge(context, shard, parts, position.watermark(), scratch));
+            try (var unused = lock.acquire()) {
+                lock.waitUntil(
+                        () -> shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null);
+                flushMemtables(shard);
+                flusher.installRun(writeBuffer.skipMemtable(shard, position), List.of(), run);
+            }
+        } finally {
+            context.runs().releaseRuns(parts);
+        }
+    }
+
+    /** A seal notice can add an empty memtable whenever the lock is released. */
+    private void flushMemtables(Shard shard) {
+        while (shard.view.memtables().length > 0) {
+            lock.waitUntil(writeBuffer.startFlush(shard));
+        }
+    }
+
+    private Memtable createMemtable(byte[] entries) {
+        ParsedSegment segment = new ParsedSegment(context.hasher());
+        segment.parseEntries(entries);
+        Memtable memtable = new Memtable(context.budget().createChunkPool(), 0, false);
+        memtable.appendSegment(entries, segment);
+        return memtable;
+    }
+
+    private @Nullable Run writeRun(RunMerger merger) {
+        try {
+            while (!merger.mergeNextEntries()) {
+                try (var unused = lock.acquire()) {
+                    lock.checkRunning();
+                }
+            }
+        } catch (StoreException exception) {
+            merger.abortRun();
+            throw exception;
+        }
+        return merger.finishRun(flushedBytes);
+    }
+}
