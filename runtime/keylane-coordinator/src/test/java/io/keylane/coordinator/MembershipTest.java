@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MembershipTest {
     private final ScriptedCluster cluster = new ScriptedCluster(2, 3);
@@ -348,6 +351,44 @@ final class MembershipTest {
         first.possiblyMovedSources = List.of(ScriptedWorker.SOURCE);
         newCluster.runUntilState(JobState.RUNNING, 1);
         assertThat(countReaders(first)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesSourceOneReaderInNewJobIfItHasGrownSinceWorkerSampledIt(boolean hasExtendedRegistration) {
+        var newCluster = new ScriptedCluster(2, 3);
+        List<ScriptedWorker> newWorkers = newCluster.startWorkers();
+        var grownPositions = ScriptedWorker.createPositions(5, "topic-id", 0);
+        for (ScriptedWorker worker : hasExtendedRegistration ? newWorkers : newWorkers.subList(0, 1)) {
+            var extended = worker.createRegistration().withPartitions(grownPositions, Map.of());
+            worker.startPositions = grownPositions;
+            worker.possiblyMovedSources = hasExtendedRegistration ? extended.possiblyMovedSources() : List.of();
+        }
+        newCluster.runUntilState(JobState.RUNNING, 1);
+
+        assertThat(countReaders(newWorkers.get(0))).isEqualTo(1);
+    }
+
+    @Test
+    void continuesMergeAfterRollbackOfVersionWithoutItsSource() {
+        var grownPositions = ScriptedWorker.createPositions(5, "topic-id", 0);
+        cluster.startWorker("worker-0").startPositions = grownPositions;
+        cluster.runUntilState(JobState.RUNNING, 2);
+        cluster.runForMillis(1000);
+        for (ScriptedWorker worker : cluster.startWorkers()) {
+            worker.graphFingerprint = "without-input";
+            worker.alignedSources = List.of();
+            worker.startPositions = List.of(new SourcePosition("other", 0, "other-id", 0, Long.MIN_VALUE));
+        }
+        cluster.runUntilState(JobState.RUNNING, 3);
+        cluster.runForMillis(1000);
+
+        List<ScriptedWorker> rolledBack = cluster.startWorkers();
+        rolledBack.forEach(worker -> worker.startPositions = grownPositions);
+        cluster.runUntilState(JobState.RUNNING, 4);
+
+        assertThat(rolledBack.get(0).assignment.formerPartitionCounts())
+                .isEqualTo(Map.of(ScriptedWorker.SOURCE, List.of(4)));
     }
 
     private static long countReaders(ScriptedWorker worker) {

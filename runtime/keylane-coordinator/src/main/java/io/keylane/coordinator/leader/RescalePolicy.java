@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers the next attempt of one job gets, and when a healthy attempt should end. */
@@ -80,7 +81,10 @@ final class RescalePolicy {
                         registration.sinkPartitionCounts(), job.attempt().sinkPartitionCounts()))) {
             return "the output has new partitions";
         }
-        Set<String> mergedSources = job.attempt().formerPartitionCounts().keySet();
+        Set<String> mergedSources = job.attempt().formerPartitionCounts().keySet().stream()
+                .filter(source -> job.attempt().partitions().stream()
+                        .anyMatch(assigned -> assigned.position().source().equals(source)))
+                .collect(Collectors.toSet());
         if (mergedSources.stream().anyMatch(isAlignmentFinished)) {
             return "the input is past the keys that added partitions have moved";
         }

@@ -234,12 +234,20 @@ public final class AttemptPlanner {
                 counts.add(previous.getOrDefault(source, partitions).size());
             }
             if (hasUnknownHistory(job, stored.get(source))
-                    && workers.stream()
-                            .anyMatch(worker -> worker.possiblyMovedSources().contains(source))) {
+                    && workers.stream().anyMatch(worker -> worker.mayHaveMovedKeys(source, partitions.size()))) {
                 counts.add(1);
             }
             if (counts.first() < partitions.size()) {
                 countsBySource.put(source, List.copyOf(counts.headSet(partitions.size())));
+            }
+        });
+        // A source that this version lacks keeps its offsets, so a rollback must continue its merge.
+        job.attempt().formerPartitionCounts().forEach((source, counts) -> {
+            if (stored.containsKey(source)
+                    && positions.stream()
+                            .noneMatch(position -> position.source().equals(source))
+                    && !isAlignmentFinished.test(source)) {
+                countsBySource.put(source, counts);
             }
         });
         return countsBySource;

@@ -62,6 +62,17 @@ public sealed interface ControlMessage extends Message {
                     .anyMatch(found -> found.getValue() > usedCounts.getOrDefault(found.getKey(), 0));
         }
 
+        /** Returns whether keys of {@code source} may have moved within its input, which now has {@code partitionCount} partitions. */
+        public boolean mayHaveMovedKeys(String source, long partitionCount) {
+            return possiblyMovedSources.contains(source) || countPartitions(startPositions, source) < partitionCount;
+        }
+
+        private static long countPartitions(List<SourcePosition> positions, String source) {
+            return positions.stream()
+                    .filter(position -> position.source().equals(source))
+                    .count();
+        }
+
         public WorkerRegistration withPartitions(List<SourcePosition> positions, Map<String, Integer> counts) {
             return new WorkerRegistration(
                     endpoint,
@@ -74,7 +85,9 @@ public sealed interface ControlMessage extends Message {
                     positions,
                     counts,
                     alignedSources,
-                    possiblyMovedSources);
+                    alignedSources.stream()
+                            .filter(source -> mayHaveMovedKeys(source, countPartitions(positions, source)))
+                            .toList());
         }
     }
 
