@@ -8,6 +8,6 @@ Found by a model's independent test of upgrades.
 
 **Fix.** An attempt records the sources that no checkpoint has. If it completes none, the next version drops those that it lacks or points to other input.
 A source with unchanged input keeps its start offsets, since resolving "latest" again would skip records. To change only the start setting, run a version without the source first, as a fallback does.
-After a `skip` or an edit, the positions count as checkpointed.
+A `skip` or an edit [keeps the list](bug-operations-lead-added-sources-after-edit.md).
 
 **Tests.** `JobVersionTest.forgetsSourceOfVersionThatCompletedNoCheckpoint`, `keepsStartOffsetOfUnchangedSourceUntilFirstCheckpoint`. **Cost.** A field appended to the stored attempt.

@@ -3,7 +3,13 @@ package io.keylane.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.ClusterState;
+import io.keylane.coordinator.state.Command;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.List;
@@ -65,6 +71,28 @@ final class JobVersionTest {
         startVersion("failing", List.of(createLimitsPosition("file", 5)), false);
         ScriptedWorker corrected = startVersion("corrected", List.of(createLimitsPosition("file", 9)), true);
         assertThat(listLimitsOffsets(corrected)).containsExactly(5L);
+    }
+
+    @Test
+    void keepsSourceUncheckpointedThroughSkipAndEdit() {
+        startVersion("wrong", List.of(createLimitsPosition("wrong-file", 5)), false);
+        ClusterState state =
+                ClusterState.fromBytes(cluster.log.getCommittedState().toBytes());
+        JobRecord job = state.findJob("job");
+        var editCheckpoint =
+                new CheckpointId(job.attempt().number() + 2, job.getCompleted().epoch() + 1);
+
+        for (Change change : List.of(
+                new Change.SkipRecord(new SkippedRecord("limits", 0, 5, 0)),
+                new Change.StartEdit(1, List.of()),
+                new Change.CommitEdit(editCheckpoint, job.placement().version(), "", null))) {
+            assertThat(state.applyCommand(
+                            new Command("job", state.findJob("job").revision(), change)))
+                    .isTrue();
+            assertThat(state.findJob("job").listUncheckpointedSources())
+                    .as("after %s", change)
+                    .containsExactly("limits");
+        }
     }
 
     private static SourcePosition createLimitsPosition(String identity, long offset) {

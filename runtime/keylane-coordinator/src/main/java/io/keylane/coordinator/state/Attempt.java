@@ -13,7 +13,7 @@ import java.util.Map;
  * @param streamCount the highest worker count of this or any earlier attempt
  * @param sinkPartitionCounts the highest partition count that any worker has found for each target of the sinks
  * @param formerPartitionCounts as in the assignment
- * @param addedSources those that the parent checkpoint lacks
+ * @param addedSources those that no checkpoint of workers had when the attempt started
  */
 public record Attempt(
         int number,
@@ -31,11 +31,12 @@ public record Attempt(
             new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of());
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
-    Attempt withoutWorkers(int newNumber) {
-        return withoutWorkers(newNumber, formerPartitionCounts);
+    Attempt withoutWorkers(int newNumber, List<String> newAddedSources) {
+        return withoutWorkers(newNumber, formerPartitionCounts, newAddedSources);
     }
 
-    Attempt withoutWorkers(int newNumber, Map<String, List<Integer>> newFormerPartitionCounts) {
+    Attempt withoutWorkers(
+            int newNumber, Map<String, List<Integer>> newFormerPartitionCounts, List<String> newAddedSources) {
         return new Attempt(
                 newNumber,
                 "",
@@ -46,7 +47,7 @@ public record Attempt(
                 streamCount,
                 sinkPartitionCounts,
                 newFormerPartitionCounts,
-                List.of());
+                newAddedSources);
     }
 
     public boolean hasWorkerName(String workerName) {

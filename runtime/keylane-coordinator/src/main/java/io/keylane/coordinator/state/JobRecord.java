@@ -62,7 +62,7 @@ public record JobRecord(
                 StateCatalog.EMPTY,
                 "",
                 creation.placement(),
-                Attempt.NONE.withoutWorkers(retiredAttempt),
+                Attempt.NONE.withoutWorkers(retiredAttempt, List.of()),
                 RecoveryPoint.createInitial(creation.placement().getShardCount()),
                 0,
                 Lifecycle.INITIAL,
@@ -82,7 +82,8 @@ public record JobRecord(
                 finish.catalog(),
                 "",
                 placement,
-                attempt.withoutWorkers(Math.max(attempt.number(), retiredAttempt) + 1, finish.formerPartitionCounts()),
+                attempt.withoutWorkers(
+                        Math.max(attempt.number(), retiredAttempt) + 1, finish.formerPartitionCounts(), List.of()),
                 recoveryPoint.withImportedInput(finish),
                 decidedEpoch,
                 Lifecycle.INITIAL,
@@ -106,7 +107,8 @@ public record JobRecord(
 
     /** Returns the sources for which {@code recoveryPoint} has only the positions at which the attempt started. */
     public List<String> listUncheckpointedSources() {
-        return hasAttemptCompletedCheckpoint() ? List.of() : attempt.addedSources();
+        // The commit of an editor reads no source.
+        return hasAttemptCompletedCheckpoint() && !attempt.workers().isEmpty() ? List.of() : attempt.addedSources();
     }
 
     /** Returns the message that starts the attempt. Valid until the attempt has completed a checkpoint. */
@@ -251,14 +253,14 @@ public record JobRecord(
         } else if (change instanceof Change.SkipRecord skip) {
             newSkippedRecords = Stream.concat(skippedRecords.stream(), Stream.of(skip.record()))
                     .toList();
-            newAttempt = attempt.withoutWorkers(attempt.number() + 1);
+            newAttempt = attempt.withoutWorkers(attempt.number() + 1, listUncheckpointedSources());
             newDecidedEpoch = getCompleted().epoch();
             newLifecycle = lifecycle.phase() == Lifecycle.Phase.STOPPED ? lifecycle : Lifecycle.INITIAL;
         } else if (change instanceof Change.AddPin) {
             newPins.add(getCompleted());
         } else if (change instanceof Change.StartEdit) {
             newCatalog = storedCatalog;
-            newAttempt = attempt.withoutWorkers(attempt.number() + 1);
+            newAttempt = attempt.withoutWorkers(attempt.number() + 1, listUncheckpointedSources());
             newRecoveryPoint = recoveryPoint.withAllOutputPublished(recoveryPoint.streams());
             newDecidedEpoch = getCompleted().epoch();
         } else if (change instanceof Change.CommitEdit commit) {
