@@ -6,6 +6,7 @@ import io.keylane.api.Job;
 import io.keylane.node.StartupException;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -15,13 +16,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringTokenizer;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -72,7 +80,55 @@ public final class JobCode {
                         System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .map(Path::of)
                 .toList();
-        return computeHash(findEntry(job), home == null ? List.of() : selectEntries(classPath, Path.of(home)));
+        Path jobEntry = findEntry(job);
+        return computeHash(
+                jobEntry, home == null ? List.of() : selectReachableEntries(jobEntry, classPath, Path.of(home)));
+    }
+
+    /** Like {@link #selectEntries}, but also follows the {@code Class-Path} of each manifest, as the JVM does. */
+    static List<Path> selectReachableEntries(Path jobEntry, List<Path> classPath, Path homeDirectory) {
+        var pendingEntries = new ArrayDeque<>(selectEntries(classPath, homeDirectory));
+        pendingEntries.add(jobEntry);
+        Set<Path> entries = new LinkedHashSet<>();
+        while (!pendingEntries.isEmpty()) {
+            Path entry = pendingEntries.removeFirst();
+            try {
+                Path realEntry = entry.toRealPath();
+                if (entries.add(realEntry)) {
+                    pendingEntries.addAll(selectEntries(readManifestClassPath(realEntry), homeDirectory.toRealPath()));
+                }
+            } catch (IOException exception) {
+                throw describeFailure(entry, exception);
+            }
+        }
+        return List.copyOf(entries);
+    }
+
+    private static List<Path> readManifestClassPath(Path entry) throws IOException {
+        if (Files.isDirectory(entry)) {
+            return List.of();
+        }
+        Manifest manifest;
+        try (var jarFile = new JarFile(entry.toFile())) {
+            manifest = jarFile.getManifest();
+        } catch (IOException malformedJar) {
+            // The JVM follows no Class-Path of such an entry either.
+            return List.of();
+        }
+        String value = manifest == null ? null : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
+        List<Path> entries = new ArrayList<>();
+        for (var tokens = new StringTokenizer(value == null ? "" : value); tokens.hasMoreTokens(); ) {
+            try {
+                URI location = entry.toUri().resolve(tokens.nextToken());
+                // Build tools add ".", and the directory of a jar holds unrelated classes, such as those of tests.
+                if ("file".equalsIgnoreCase(location.getScheme()) && !entry.startsWith(Path.of(location))) {
+                    entries.add(Path.of(location).normalize());
+                }
+            } catch (IllegalArgumentException malformedLocation) {
+                // It names no local file.
+            }
+        }
+        return entries;
     }
 
     /** Omits Keylane's own jars, which change in a rolling restart, and the jars of other jobs in {@code jobs/}. */

@@ -54,6 +54,42 @@ class JobCodeTest {
         assertThat(JobCode.selectEntries(classPath, home)).containsExactly(library);
     }
 
+    @Test
+    void coversJarsThatManifestsName() throws IOException {
+        Path job = writeJar(
+                "jobs/job.jar",
+                Map.of(
+                        JobCode.SERVICE_FILE,
+                        "Job",
+                        "META-INF/MANIFEST.MF",
+                        "Class-Path: . ../my%20libs/first.jar missing.jar ../lib/keylane.jar\n"));
+        writeJar("my libs/first.jar", Map.of("META-INF/MANIFEST.MF", "Class-Path: second.jar first.jar\n"));
+        writeJar("my libs/second.jar", Map.of("Rule.class", "1"));
+        writeJar("lib/keylane.jar", Map.of("Api.class", "1"));
+        String hash = computeReachableHash(job);
+
+        writeJar("lib/keylane.jar", Map.of("Api.class", "2"));
+        Files.writeString(home.resolve("jobs/Unrelated.class"), "1");
+        assertThat(computeReachableHash(job)).isEqualTo(hash);
+        writeJar("my libs/second.jar", Map.of("Rule.class", "2"));
+        assertThat(computeReachableHash(job)).isNotEqualTo(hash);
+    }
+
+    @Test
+    void coversServicesAndVersionedClassesButNotOrderOfLibraries() throws IOException {
+        Path job = writeJar("job.jar", Map.of("Job.class", "1"));
+        Path first = writeJar("first.jar", Map.of("META-INF/services/Rule", "1"));
+        Path second = writeJar("second.jar", Map.of("META-INF/versions/17/Rule.class", "1"));
+
+        assertThat(JobCode.computeHash(job, List.of(first, second)))
+                .isEqualTo(JobCode.computeHash(job, List.of(second, first)))
+                .isNotIn(JobCode.computeHash(job, List.of(first)), JobCode.computeHash(job, List.of(second)));
+    }
+
+    private String computeReachableHash(Path job) {
+        return JobCode.computeHash(job, JobCode.selectReachableEntries(job, List.of(job), home));
+    }
+
     private Path writeJar(String name, Map<String, String> files) throws IOException {
         Path jar = home.resolve(name);
         Files.createDirectories(jar.getParent());
