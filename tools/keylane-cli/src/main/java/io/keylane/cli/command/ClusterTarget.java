@@ -59,7 +59,7 @@ final class ClusterTarget {
     /** Runs {@code operation}. A stopped local cluster runs without its workers meanwhile. */
     void runOperation(StateOperation operation) throws IOException {
         LocalCluster cluster = findLocalCluster();
-        if (cluster == null || !cluster.readManifest().findLiveNodes().isEmpty()) {
+        if (cluster == null || cluster.isStarted()) {
             operation.runOperation(createClient());
             return;
         }

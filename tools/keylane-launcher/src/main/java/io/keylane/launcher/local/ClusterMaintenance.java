@@ -73,8 +73,7 @@ public final class ClusterMaintenance {
         cluster.requireSeparateProcesses();
         directory.runWorkerChange(() -> {
             endGracefully(List.of(cluster.readManifest().findNode(nodeName)));
-            cluster.requireRunning();
-            return cluster.startNode(nodeName);
+            return cluster.startNode(nodeName, cluster::requireRunning);
         });
     }
 
@@ -86,7 +85,7 @@ public final class ClusterMaintenance {
      */
     public void upgradeJob(String jobName, List<String> classPath, List<String> arguments, List<String> removals) {
         directory.runWorkerChange(() -> {
-            cluster.requireRunning();
+            cluster.requireStarted();
             cluster.requireSeparateProcesses();
             Map<String, String> settings =
                     directory.readSettings(cluster.findWorker(jobName).name());
@@ -201,7 +200,7 @@ public final class ClusterMaintenance {
             // A worker that "cluster start-node" has started meanwhile runs the other version.
             List<LocalNode> deadWorkers = NodeLauncher.killNodes(cluster.listWorkers(jobName));
             // After a concurrent "cluster stop", no process may remain.
-            cluster.requireRunning();
+            cluster.requireStarted();
             for (LocalNode worker : deadWorkers) {
                 directory.updateSetting(worker.name(), ARGUMENTS_SETTING, version.arguments());
                 directory.updateSetting(worker.name(), REMOVALS_SETTING, version.removals());

@@ -185,11 +185,11 @@ public final class ClusterResizer {
             UnaryOperator<ClusterManifest> manifestChange,
             Consumer<List<LocalNode>> startupWait) {
         ClusterSpec.requireAtLeast("--count", count, 1);
-        cluster.requireRunning();
         List<LocalNode> addedNodes = new ArrayList<>();
         try {
             return launcher.launchNodes(
                     () -> {
+                        cluster.requireStarted();
                         addedNodes.addAll(prepareNodes(template, count, overrides, manifestChange));
                         return addedNodes;
                     },

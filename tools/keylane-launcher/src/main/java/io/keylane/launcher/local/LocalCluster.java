@@ -42,6 +42,10 @@ public final class LocalCluster {
         this.launcher = new NodeLauncher(installation, this.directory);
     }
 
+    ClusterDirectory getDirectory() {
+        return directory;
+    }
+
     public ClusterManifest readManifest() {
         return directory.readManifest();
     }
@@ -110,6 +114,26 @@ public final class LocalCluster {
         }
     }
 
+    /** Returns whether nodes run, and none of them only for a command on the stored state. */
+    public boolean isStarted() {
+        directory.requireManifest();
+        return directory.runLocked(() -> !readManifest().findLiveNodes().isEmpty() && !hasTemporaryNodes());
+    }
+
+    private boolean hasTemporaryNodes() {
+        return readManifest().findLiveNodes().stream().anyMatch(directory::isTemporary);
+    }
+
+    /** Like {@link #requireRunning}, but also refuses nodes that end with the command that has started them. */
+    void requireStarted() {
+        requireRunning();
+        if (hasTemporaryNodes()) {
+            throw new ClusterUnavailableException(
+                    "The cluster in %s is stopped, and its nodes run only for a command on its stored state. Run \"cluster start\" first"
+                            .formatted(directory.getRoot()));
+        }
+    }
+
     /** Creates or resumes the cluster and returns when its job runs. A failure or SIGINT leaves no process. */
     public void startCluster(ClusterSpec spec) {
         startCluster(spec, node -> Map.of());
@@ -133,9 +157,17 @@ public final class LocalCluster {
 
     /** Starts a dead node on whatever its data directory holds, and returns when it answers admin requests. */
     public LocalNode startNode(String nodeName) {
+        return startNode(nodeName, () -> {});
+    }
+
+    /** {@code precondition} runs under the directory's lock, which a concurrent {@link #stopCluster} holds until all nodes have ended. */
+    LocalNode startNode(String nodeName, Runnable precondition) {
         directory.requireManifest();
         launcher.launchNodes(
-                () -> adoptTemporaryNode(nodeName) ? List.of() : List.of(findDeadNode(nodeName)),
+                () -> {
+                    precondition.run();
+                    return adoptTemporaryNode(nodeName) ? List.of() : List.of(findDeadNode(nodeName));
+                },
                 nodes -> new StartupMonitor(
                                 createClient(null), List.of(readManifest().findNode(nodeName)))
                         .waitForNodes());

@@ -43,7 +43,7 @@ final class NodeLauncher {
         return launchWithRollback(preparation, startupWait, false);
     }
 
-    /** Like {@link #launchNodes}, but also ends the nodes after {@code action}, except those that another command has adopted. */
+    /** Like {@link #launchNodes}, but also ends the nodes after {@code action}, except those that another command has adopted. The last of several such commands ends the nodes of all. */
     void launchTemporaryNodes(
             ClusterDirectory.FileOperation<List<LocalNode>> preparation, Consumer<List<LocalNode>> action) {
         launchWithRollback(preparation, action, true);
@@ -64,10 +64,13 @@ final class NodeLauncher {
             Consumer<List<LocalNode>> startupWait,
             boolean isTemporary) {
         List<LocalNode> launchedNodes = new ArrayList<>();
-        try (var rollback = new ExitAction(() -> directory.runLocked(() -> isTemporary
-                ? endNodes(launchedNodes.stream().filter(directory::isTemporary).toList())
-                : killNodes(launchedNodes)))) {
+        var user = new TemporaryNodeUser(directory);
+        try (var rollback = new ExitAction(
+                () -> directory.runLocked(() -> isTemporary ? endUnusedNodes(user) : killNodes(launchedNodes)))) {
             directory.runLocked(() -> {
+                if (isTemporary) {
+                    user.registerUser();
+                }
                 for (LocalNode node : preparation.runOperation()) {
                     if (!rollback.isPending()) {
                         throw new StartupException("The start was interrupted");
@@ -84,6 +87,14 @@ final class NodeLauncher {
             }
         }
         return launchedNodes;
+    }
+
+    private List<LocalNode> endUnusedNodes(TemporaryNodeUser user) throws IOException {
+        return user.unregisterUser()
+                ? endNodes(directory.readManifest().findLiveNodes().stream()
+                        .filter(directory::isTemporary)
+                        .toList())
+                : List.of();
     }
 
     /** Sends SIGTERM, and then SIGKILL to the nodes that remain, such as paused ones. */

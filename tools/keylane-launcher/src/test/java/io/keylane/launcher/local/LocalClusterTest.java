@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.keylane.admin.Polling;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.LoopbackPorts;
 import io.keylane.launcher.process.ProcessIdentity;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,54 @@ class LocalClusterTest {
         ClusterManifest restarted = cluster.prepareCluster(SPEC);
         assertThat(restarted.getClassPath("eu")).containsExactly("eu.jar");
         assertThat(restarted.getClassPath("job")).containsExactly("first.jar");
+    }
+
+    @Test
+    void endsTemporaryNodesOnlyAfterTheirLastUser() throws IOException {
+        ProcessIdentity process = startTemporaryProcess("storage-0");
+        var launcher = new NodeLauncher(new Installation(directory.getRoot()), directory);
+
+        launcher.launchTemporaryNodes(List::of, nodes -> {
+            launcher.launchTemporaryNodes(List::of, otherNodes -> {});
+            assertThat(process.isAlive()).isTrue();
+        });
+
+        assertThat(process.isAlive()).isFalse();
+    }
+
+    @Test
+    void refusesToChangeWorkersOfClusterWithTemporaryNodes() throws IOException {
+        startTemporaryProcess("storage-0");
+
+        assertThat(cluster.isStarted()).isFalse();
+        assertThatThrownBy(() -> resizer.addWorkers("job", 1, Map.of())).hasMessageContaining("is stopped");
+        assertThatThrownBy(() -> cluster.createMaintenance().upgradeJob("job", List.of(), List.of(), List.of()))
+                .hasMessageContaining("is stopped");
+    }
+
+    @Test
+    void refusesRestartOnceConcurrentStopHasEndedAllNodes() throws Exception {
+        ProcessIdentity worker = startProcess("worker-0");
+        ProcessIdentity storage = startProcess("storage-0");
+        var restart = new FutureTask<>(() -> cluster.createMaintenance().restartNode("worker-0"), true);
+        var thread = new Thread(restart);
+
+        cluster.getDirectory().runLocked(() -> {
+            thread.start();
+            assertThat(worker.waitForExit(Duration.ofSeconds(30))).isTrue();
+            assertThat(Polling.waitUntil(Duration.ofSeconds(30), () -> thread.getState() == Thread.State.BLOCKED))
+                    .isTrue();
+            storage.killProcess();
+            return storage.waitForExit(Duration.ofSeconds(30));
+        });
+
+        assertThatThrownBy(restart::get).hasMessageContaining("is not running");
+    }
+
+    private ProcessIdentity startTemporaryProcess(String nodeName) throws IOException {
+        Files.createDirectories(directory.getTemporaryDirectory(nodeName));
+        directory.setTemporary(cluster.readManifest().findNode(nodeName), true);
+        return startProcess(nodeName);
     }
 
     private ProcessIdentity startProcess(String... nodeNames) throws IOException {
