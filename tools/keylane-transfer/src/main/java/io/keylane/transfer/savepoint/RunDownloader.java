@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -213,13 +214,9 @@ final class RunDownloader implements SharedDownload.Downloader {
         return true;
     }
 
-    /** Returns whether an earlier command has left {@code file} intact on the disk. */
+    /** Returns whether an earlier command has left {@code file} intact. It deletes nothing: another process may finish the file at any time. */
     private static boolean tryKeepFile(Path file, long runId) throws IOException {
-        boolean isIntact = Files.exists(file) && RunFile.isIntact(file, runId);
-        if (!isIntact) {
-            Files.deleteIfExists(file);
-        }
-        return isIntact;
+        return Files.exists(file) && RunFile.isIntact(file, runId);
     }
 
     private boolean tryLinkBaseFile(Path file, long runId) throws IOException {
@@ -232,16 +229,20 @@ final class RunDownloader implements SharedDownload.Downloader {
                     "%s is damaged, so the base cannot be restored. Copying its run from the cluster.%n", baseFile);
             return false;
         }
+        Path partialFile = RunFile.createPartialPath(file);
         try {
-            Files.createLink(file, baseFile);
+            Files.createLink(partialFile, baseFile);
         } catch (FileSystemException | UnsupportedOperationException linkFailure) {
-            try (RunFileWriter writer = RunFileWriter.create(file, runId, baseFile)) {
+            try (RunFileWriter writer = RunFileWriter.createFenced(file, runId, baseFile)) {
                 if (!writer.isComplete()) {
                     return false;
                 }
                 finishFile(file, writer);
+                return true;
             }
         }
+        RunFileWriter.checkFence(partialFile);
+        Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
         return true;
     }
 
@@ -249,7 +250,7 @@ final class RunDownloader implements SharedDownload.Downloader {
             throws IOException {
         Path path = RunFile.getPath(directory, shard, runId);
         Path earlierFile = partialFiles.takeLongestFile(path);
-        try (RunFileWriter file = RunFileWriter.create(path, runId, earlierFile)) {
+        try (RunFileWriter file = RunFileWriter.createFenced(path, runId, earlierFile)) {
             partialFiles.addFile(file.getPartialFile());
             if (isLeader && earlierFile != null) {
                 Files.deleteIfExists(earlierFile);

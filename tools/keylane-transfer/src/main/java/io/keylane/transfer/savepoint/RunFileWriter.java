@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class RunFileWriter implements Closeable {
     private final Path file;
     private final Path partialFile;
+    private final long runId;
     private final FileChannel channel;
     private RunFile.PartSequence parts;
     private long fileBytes;
 
     private RunFileWriter(Path file, long runId) throws IOException {
         this.file = file;
+        this.runId = runId;
         partialFile = RunFile.createPartialPath(file);
         parts = new RunFile.PartSequence(runId);
         channel = FileChannel.open(
@@ -41,8 +43,34 @@ final class RunFileWriter implements Closeable {
 
     /** Starts with the intact parts of {@code earlierFile}, if that exists. */
     static RunFileWriter create(Path file, long runId, @Nullable Path earlierFile) throws IOException {
+        return copyIntactParts(new RunFileWriter(file, runId), earlierFile);
+    }
+
+    /** Like {@link #create}, for a savepoint that has no manifest yet; see {@link #checkFence}. */
+    static RunFileWriter createFenced(Path file, long runId, @Nullable Path earlierFile) throws IOException {
         RunFileWriter writer = new RunFileWriter(file, runId);
-        try (RunFile earlier = earlierFile == null ? null : RunFile.openForReading(earlierFile, runId)) {
+        try {
+            checkFence(writer.partialFile);
+        } catch (IOException exception) {
+            writer.close();
+            throw exception;
+        }
+        return copyIntactParts(writer, earlierFile);
+    }
+
+    /**
+     * Deletes the new {@code partialFile}, and fails, if its savepoint is complete. A file that passes precedes the
+     * manifest, so the cleanup after the manifest unlinks it, and its writer can neither rename it nor add to the directory.
+     */
+    static void checkFence(Path partialFile) throws IOException {
+        if (Files.exists(partialFile.resolveSibling(SavepointManifest.FILE_NAME))) {
+            Files.deleteIfExists(partialFile);
+            throw new NoSuchFileException(partialFile.toString(), null, "Another command has completed the savepoint");
+        }
+    }
+
+    private static RunFileWriter copyIntactParts(RunFileWriter writer, @Nullable Path earlierFile) throws IOException {
+        try (RunFile earlier = earlierFile == null ? null : RunFile.openForReading(earlierFile, writer.runId)) {
             if (earlier != null) {
                 writer.parts = earlier.readIntactParts(writer::writeBytes);
             }
@@ -93,13 +121,10 @@ final class RunFileWriter implements Closeable {
         }
     }
 
-    /** Makes the complete file durable, and gives it its name, also after {@link #close}. The caller syncs the directory. */
+    /** Makes the complete file durable, and renames it over any earlier one, also after {@link #close}. The caller syncs the directory. */
     void finishFile() throws IOException {
         try {
-            if (Files.exists(file)) {
-                Files.delete(partialFile);
-                return;
-            } else if (channel.isOpen()) {
+            if (channel.isOpen()) {
                 channel.force(true);
             } else {
                 PrivateFiles.forcePath(partialFile);
@@ -107,7 +132,7 @@ final class RunFileWriter implements Closeable {
             Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (NoSuchFileException exception) {
             // Another writer may have finished the run, and deleted this one's file.
-            if (!Files.exists(file)) {
+            if (!Files.exists(file) || !RunFile.isIntact(file, runId)) {
                 throw exception;
             }
         }

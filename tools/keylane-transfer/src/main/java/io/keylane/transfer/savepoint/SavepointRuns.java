@@ -86,13 +86,17 @@ public record SavepointRuns(int storeFormatVersion, List<List<SavedRun>> shards)
     /** Deletes the run files in {@code directory} that are not among these. */
     void deleteOtherFiles(Path directory) throws IOException {
         Set<Path> keptFiles = listFiles(directory).keySet();
-        try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.filter(RunFile::isRunFile).toList()) {
-                if (!keptFiles.contains(file)) {
-                    Files.delete(file);
-                }
+        List<Path> otherFiles;
+        // An assistant may rename a file between the listing and the deletion.
+        do {
+            try (Stream<Path> files = Files.list(directory)) {
+                otherFiles = files.filter(file -> RunFile.isRunFile(file) && !keptFiles.contains(file))
+                        .toList();
             }
-        }
+            for (Path file : otherFiles) {
+                Files.deleteIfExists(file);
+            }
+        } while (!otherFiles.isEmpty());
         PrivateFiles.forcePath(directory);
     }
 }

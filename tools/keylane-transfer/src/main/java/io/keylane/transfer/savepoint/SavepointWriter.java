@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,8 @@ public final class SavepointWriter {
             }
             SavepointManifest manifest = PinnedScan.runScan(client, this::copyCheckpoint);
             manifest.writeManifest(directory);
+            // A paused assistant may have created a file since the first cleanup. The manifest fences all later ones.
+            Objects.requireNonNull(manifest.runs()).deleteOtherFiles(directory);
             return manifest;
         }
     }

@@ -18,8 +18,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +105,30 @@ class RunFileTest {
 
         assertThat(RunFile.isIntact(file, runId)).isTrue();
         assertThat(Files.size(file)).isLessThan(snapshot.listRuns().get(0).byteCount() / 2);
+    }
+
+    @Test
+    void fencesPausedAssistantOnceSavepointIsComplete() throws IOException {
+        try (RunFileWriter paused = RunFileWriter.createFenced(file, runId, null)) {
+            Files.createFile(directory.resolve(SavepointManifest.FILE_NAME));
+            new SavepointRuns(1, List.of()).deleteOtherFiles(directory);
+            while (!paused.isComplete()) {
+                paused.appendPage(readPart(paused.getNextPartIndex()));
+            }
+            assertThatThrownBy(paused::finishFile).isInstanceOf(NoSuchFileException.class);
+        }
+
+        assertThatThrownBy(() -> RunFileWriter.createFenced(file, runId, null)).isInstanceOf(NoSuchFileException.class);
+        assertThat(directory).isDirectoryNotContaining(RunFile::isRunFile);
+    }
+
+    @Test
+    void replacesDamagedFileByRename() throws IOException {
+        Files.write(file, new byte[100]);
+
+        writeWithInterruptions();
+
+        assertThat(RunFile.isIntact(file, runId)).isTrue();
     }
 
     @Test
