@@ -20,17 +20,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Offers each shard of a savepoint to its first reachable replica, from which the others repair theirs, and waits until
- * every reachable replica and a quorum have it. The members of a {@link TransferGroup} offer equal shares.
+ * every reachable replica and a quorum have it. A node with a stalled disk is reachable, so after {@link #STALL_TIMEOUT}
+ * without progress, each replica that lacks a shard gets the offer, and a quorum suffices.
+ * The members of a {@link TransferGroup} offer equal shares.
  */
 final class RestoreScheduler implements RestoreServer.Listener {
     private static final long OFFER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration QUORUM_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(20);
 
     /** Covers the rewrite of a large shard, or its paced copy to another replica. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofHours(1);
@@ -47,13 +52,15 @@ final class RestoreScheduler implements RestoreServer.Listener {
     private final @Nullable TransferGroup group;
     private final AtomicLong sentBytes;
     private final SavepointRuns runs;
-    private final long startNanos = System.nanoTime();
+    private final LongSupplier clock;
+    private final long startNanos;
     private final ProgressReporter progress = new ProgressReporter("Restoring");
     private final Map<String, NodeStatus> statusesByNode = new ConcurrentHashMap<>();
     private final AtomicLong unreportedBytes = new AtomicLong();
     private final CompletableFuture<Boolean> failure = new CompletableFuture<>();
-    private long lastQuorumNanos = startNanos;
-    private long lastProgressNanos = startNanos;
+    private long lastQuorumNanos;
+    private long lastProgressNanos;
+    private boolean hasStalled;
     private int lastRestoredCount;
 
     RestoreScheduler(
@@ -62,6 +69,20 @@ final class RestoreScheduler implements RestoreServer.Listener {
             SavepointRuns runs,
             @Nullable TransferGroup group,
             AtomicLong sentBytes) {
+        this(access, plan, runs, group, sentBytes, System::nanoTime);
+    }
+
+    RestoreScheduler(
+            ClusterAccess access,
+            TransferPlan plan,
+            SavepointRuns runs,
+            @Nullable TransferGroup group,
+            AtomicLong sentBytes,
+            LongSupplier clock) {
+        this.clock = clock;
+        startNanos = clock.getAsLong();
+        lastQuorumNanos = startNanos;
+        lastProgressNanos = startNanos;
         this.access = access;
         this.plan = plan;
         this.group = group;
@@ -110,11 +131,15 @@ final class RestoreScheduler implements RestoreServer.Listener {
         return shard -> memberIndex >= 0 && shard % members.size() == memberIndex;
     }
 
-    private int[] selectShards(Placement placement, int nodeIndex, IntPredicate isOwnShard) {
+    int[] selectShards(Placement placement, int nodeIndex, IntPredicate isOwnShard) {
         return IntStream.range(0, placement.getShardCount())
                 .filter(isOwnShard)
                 .filter(shard -> {
                     int[] replicas = listReachableReplicas(placement, shard);
+                    if (hasStalled) {
+                        return Arrays.stream(replicas).anyMatch(node -> node == nodeIndex)
+                                && !getStatus(placement, nodeIndex).shards.get(shard);
+                    }
                     return replicas.length > 0
                             && replicas[0] == nodeIndex
                             && countRestored(placement, shard, replicas) == 0;
@@ -122,21 +147,26 @@ final class RestoreScheduler implements RestoreServer.Listener {
                 .toArray();
     }
 
-    private boolean checkCompletion(Placement placement) {
+    boolean checkCompletion(Placement placement) {
         int reachableCount = 0;
         int restoredCount = 0;
         boolean hasQuorum = true;
+        boolean isQuorumRestored = true;
         for (int shard = 0; shard < placement.getShardCount(); shard++) {
             int[] replicas = listReachableReplicas(placement, shard);
             hasQuorum &= replicas.length > Placement.REPLICA_COUNT / 2;
             reachableCount += replicas.length;
-            restoredCount += countRestored(placement, shard, replicas);
+            int restoredReplicaCount = countRestored(placement, shard, replicas);
+            restoredCount += restoredReplicaCount;
+            isQuorumRestored &= restoredReplicaCount >= Placement.WRITE_QUORUM;
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getAsLong();
         long byteCount = unreportedBytes.getAndSet(0);
         lastQuorumNanos = hasQuorum ? nowNanos : lastQuorumNanos;
         lastProgressNanos = byteCount > 0 || restoredCount > lastRestoredCount ? nowNanos : lastProgressNanos;
         lastRestoredCount = restoredCount;
+        boolean isStalled = nowNanos - lastProgressNanos > STALL_TIMEOUT.toNanos();
+        hasStalled |= isStalled && hasQuorum;
         if (nowNanos - lastQuorumNanos > QUORUM_TIMEOUT.toNanos()) {
             throw new ClusterUnavailableException(
                     "Waited %d s for a quorum of the storage nodes".formatted(QUORUM_TIMEOUT.toSeconds()));
@@ -148,11 +178,11 @@ final class RestoreScheduler implements RestoreServer.Listener {
         } else {
             progress.recordWait("a quorum of the storage nodes");
         }
-        return hasQuorum && restoredCount == reachableCount;
+        return isQuorumRestored && (isStalled || restoredCount == reachableCount);
     }
 
     private int[] listReachableReplicas(Placement placement, int shard) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getAsLong();
         return IntStream.range(0, Placement.REPLICA_COUNT)
                 .map(replicaIndex -> placement.getReplica(shard, replicaIndex))
                 .filter(node -> nowNanos - getStatus(placement, node).arrivalNanos < NODE_TIMEOUT.toNanos())
@@ -174,7 +204,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
     public void handleStatus(String nodeName, RestoreStatus status) {
         BitSet shards = new BitSet();
         Arrays.stream(status.shards()).forEach(shards::set);
-        statusesByNode.put(nodeName, new NodeStatus(System.nanoTime(), shards));
+        statusesByNode.put(nodeName, new NodeStatus(clock.getAsLong(), shards));
     }
 
     @Override
