@@ -12,9 +12,12 @@ import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditRequest;
+import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.runtime.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -176,6 +179,28 @@ final class StoredStateTest {
         assertThat(cluster.log.getCommittedState().findJob(importName).instanceId())
                 .isEqualTo("instance-2");
         assertThat(worker.assignment).isNull();
+    }
+
+    @Test
+    void endsRunningImportWhenItIsDiscarded() {
+        List<EditDirective> directives = new ArrayList<>();
+        Transport tool = cluster.simulation.startNode("tool").getTransport();
+        tool.setHandler((senderName, message) -> directives.add((EditDirective) message));
+        var plan = new ImportPlan("instance-1", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of(), 0);
+        sendImportRequests(1, 0);
+        var request = new EditRequest("imported", 1, plan, 2, 1, null, null, null);
+        tool.sendMessage(cluster.log.getLeaderName(), request);
+        cluster.runForMillis(100);
+
+        CompletableFuture<Boolean> deletion = cluster.getLeader().deleteJob("imported", true);
+        cluster.runUntil(deletion::isDone, 1000);
+        cluster.runForMillis(200);
+        tool.sendMessage(cluster.log.getLeaderName(), request);
+        cluster.runForMillis(200);
+
+        assertThat(cluster.log.getCommittedState().findJob(ImportNames.toImportName("imported")))
+                .isNull();
+        assertThat(directives).last().extracting(EditDirective::status).isEqualTo(EditStatus.REFUSED);
     }
 
     private void sendImportRequests(long editorId, int discardedJobId) {

@@ -152,6 +152,19 @@ class UpgradeIT extends AccountClusterFixture {
         waitForEachKey();
     }
 
+    @Test
+    void refusesRestoreOfFieldsThatRunningWorkersWouldDiscard() throws IOException {
+        String original = buildVersion("original", "long count", "count", "last-index");
+        String extended = buildVersion("extended", "String label, long count", "\"new\", count", "last-index");
+        Path savepoint = directory.resolveSibling("savepoint");
+        startCluster("tally", extended, "output");
+        runCommand("savepoint create", savepoint).requireSuccess();
+        runCommand("cluster upgrade", "--class-path", original).requireSuccess();
+
+        runInStartDirectory("savepoint restore", "--replace", "--repeat-output", "--class-path", extended, savepoint)
+                .requireFailure("state='tally'", "Upgrade the job first");
+    }
+
     private void assertAllNodesRun() {
         assertThat(cluster.readManifest().findLiveNodes())
                 .isEqualTo(cluster.readManifest().nodes());

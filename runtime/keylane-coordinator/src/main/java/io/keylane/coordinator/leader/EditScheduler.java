@@ -17,6 +17,7 @@ import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.message.EditMessage.StagedEdit;
+import io.keylane.protocol.message.EditReasons;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,8 @@ final class EditScheduler {
                     "job='%s' has completed a checkpoint since its output was checked".formatted(request.jobName()));
         } else if (edited != null && edited.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
             return createDirective(request, EditStatus.REFUSED, "The coordinators have lost committed log entries");
+        } else if (plan != null && state.isDeleted(request.jobId())) {
+            return createDirective(request, EditStatus.REFUSED, EditReasons.IMPORT_DISCARDED);
         }
         boolean isFenced = (edited != null && edited.jobId() == request.jobId())
                 ? edited.attempt().number() > request.attempt()
@@ -118,10 +121,7 @@ final class EditScheduler {
             editor = isCurrent ? null : current;
             context.sendMessage(senderName, createDirective(request, EditStatus.FINISHED, ""));
         } else if (current != null && !isCurrent && !isOwner) {
-            context.sendMessage(
-                    senderName,
-                    createDirective(
-                            request, EditStatus.WAITING, "the end of another command that changes the job's state"));
+            context.sendMessage(senderName, createDirective(request, EditStatus.WAITING, EditReasons.OTHER_EDITOR));
         } else if (isOwner || request.attempt() == 0) {
             Editor sender = current != null && isCurrent ? current : new Editor(senderName, request);
             sender.detector.recordMessage();

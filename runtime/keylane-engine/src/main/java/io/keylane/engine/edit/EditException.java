@@ -1,5 +1,7 @@
 package io.keylane.engine.edit;
 
+import io.keylane.protocol.message.EditReasons;
+
 /** Ends an edit. Its committed epochs remain. */
 public final class EditException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -14,5 +16,10 @@ public final class EditException extends RuntimeException {
     /** Returns whether a new editor may succeed. */
     public boolean isFenced() {
         return isFenced;
+    }
+
+    /** Returns whether another command has deleted the editor's import. */
+    public boolean isDiscarded() {
+        return EditReasons.IMPORT_DISCARDED.equals(getMessage());
     }
 }

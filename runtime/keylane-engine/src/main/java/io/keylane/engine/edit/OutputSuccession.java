@@ -25,6 +25,9 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
     /** With the predecessor's id, it names a stream that no worker reads, for the restores that do not retire that job. */
     private static final String CONTINUATION_SUFFIX = "-continued";
 
+    /** Likewise, for the imports and restores that delete that job. */
+    private static final String REPLACEMENT_SUFFIX = "-replaced";
+
     private static final String ALREADY_CONTINUED = "Another restore has already continued the job's output";
 
     private static final String UNKNOWN_TOPICS =
@@ -41,7 +44,8 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
     public @Nullable String findRepeatedOutput(String successorId, boolean retiresPredecessor) {
         StreamProgress marker = createMarker(StreamProgress.RETIRED_ATTEMPT, successorId);
         StreamProgress reservation = createMarker(StreamProgress.RESERVED_ATTEMPT, successorId);
-        if (isContinuedByOther(destination.inspectStream(predecessorId + CONTINUATION_SUFFIX, 0), reservation)) {
+        if (isContinuedByOther(destination.inspectStream(predecessorId + CONTINUATION_SUFFIX, 0), reservation)
+                || isReplacedByOther(reservation)) {
             return ALREADY_CONTINUED;
         }
         Map<Integer, StreamSnapshot> streams = inspectStreams();
@@ -83,6 +87,24 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
     public void recordContinuation(String successorId) {
         storeReservation(
                 predecessorId + CONTINUATION_SUFFIX, createMarker(StreamProgress.RESERVED_ATTEMPT, successorId));
+    }
+
+    /**
+     * Records an import that is about to delete the predecessor, whose last checkpoint is {@code savepoint}. A later
+     * checkpoint proves that the import has failed, so the record does not apply to that.
+     */
+    public void recordReplacement(String successorId) {
+        storeReservation(
+                predecessorId + REPLACEMENT_SUFFIX, createMarker(StreamProgress.RESERVED_ATTEMPT, successorId));
+    }
+
+    private boolean isReplacedByOther(StreamProgress reservation) {
+        StreamSnapshot stream = destination.inspectStream(predecessorId + REPLACEMENT_SUFFIX, 0);
+        if (stream == null || stream.overlap() == StreamSnapshot.Overlap.NONE) {
+            return false;
+        }
+        StreamProgress replacement = StreamProgress.decodeProgress(stream.progress());
+        return replacement.epoch() >= reservation.epoch() && replacement.recordIndex() != reservation.recordIndex();
     }
 
     private StreamProgress createMarker(int attempt, String successorId) {

@@ -67,7 +67,7 @@ public final class FakeDestination implements Destination {
 
     /** All jobs share their streams, but the record of a continuation is separate. */
     private static int toStreamIndex(String jobInstanceId, int index) {
-        return jobInstanceId.endsWith("-continued") ? -1 : index;
+        return jobInstanceId.endsWith("-continued") ? -1 : jobInstanceId.endsWith("-replaced") ? -2 : index;
     }
 
     private final class FakeWriter implements StreamWriter {

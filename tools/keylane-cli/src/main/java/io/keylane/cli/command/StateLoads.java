@@ -5,7 +5,6 @@ import io.keylane.api.JobGraph;
 import io.keylane.transfer.load.ExportFiles;
 import io.keylane.transfer.load.ImportGuard;
 import io.keylane.transfer.load.OutputGuard;
-import io.keylane.transfer.load.RunningVersionGuard;
 import io.keylane.transfer.load.StateImporter;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointRestorer;
@@ -23,9 +22,7 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
 
     void importFiles(List<Path> paths) throws IOException {
         try (var source = new ExportFiles(paths, graph)) {
-            if (replacesJob) {
-                RunningVersionGuard.checkWorkers(client, jobName, source.getCatalog());
-            }
+
             OutputGuard guard = new ImportGuard(client::describeOutput, graph, source.getHeader(), repeatsOutput);
             // Otherwise nothing says that output in the destination ends at the imported offsets.
             if (replacesJob || repeatsOutput) {

@@ -219,6 +219,7 @@ public final class StateEraser {
         return ToolSession.runEdit(
                 client,
                 jobName,
+                purgeTimeout,
                 progress,
                 (session, editor, grant) -> new JobErasure(
                         grant.jobId(),

@@ -13,13 +13,15 @@ import java.util.concurrent.CompletableFuture;
 public final class WatermarkEditor {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
+
     private WatermarkEditor() {}
 
     /** The job pauses meanwhile. If the command fails or is interrupted, the job continues unchanged. */
     public static WatermarkLowering.Result lowerWatermarks(ClusterClient client, String jobName, long watermark)
             throws IOException {
         ProgressReporter progress = new ProgressReporter("Lowering the watermark");
-        return ToolSession.runEdit(client, jobName, progress, (session, editor, grant) -> {
+        return ToolSession.runEdit(client, jobName, QUEUE_TIMEOUT, progress, (session, editor, grant) -> {
             var lowering = new WatermarkLowering(editor, grant, watermark);
             CompletableFuture<WatermarkLowering.Result> step = session.submitStep(() -> lowering.startLowering()
                     .thenCompose(result -> editor.finishEdit(new long[0]).thenApply(checkpoint -> result)));

@@ -53,14 +53,11 @@ public record ImportGuard(
                 requirePublished(destination, job.instanceId(), job.pendingEpochs());
             }
             if (isFinal && !job.instanceId().isEmpty()) {
-                String exportedId = checkpoint == null ? null : header.jobInstanceId();
-                if (checkpoint != null && exportedId != null) {
-                    new OutputSuccession(destination, exportedId, checkpoint, 0).recordContinuation(instanceId);
-                }
-                if (!job.instanceId().equals(exportedId)) {
-                    new OutputSuccession(destination, job.instanceId(), job.checkpoint(), 0)
-                            .recordContinuation(instanceId);
-                }
+                String exportedId = header.jobInstanceId();
+                OutputSuccession source = checkpoint == null || exportedId == null
+                        ? null
+                        : new OutputSuccession(destination, exportedId, checkpoint, 0);
+                OutputGuard.recordSuccessor(destination, source, job, instanceId);
             }
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);

@@ -88,6 +88,27 @@ public interface OutputGuard {
         };
     }
 
+    /** Records that {@code successorId} continues the output of {@code source} and of {@code replacedJob}, and blocks neither. */
+    static void recordSuccessor(
+            Destination destination,
+            @Nullable OutputSuccession source,
+            OutputResponse replacedJob,
+            String successorId) {
+        if (source != null && !source.predecessorId().equals(replacedJob.instanceId())) {
+            source.recordContinuation(successorId);
+        }
+        if (replacedJob.instanceId().isEmpty()) {
+            return;
+        }
+        var replaced = new OutputSuccession(destination, replacedJob.instanceId(), replacedJob.checkpoint(), 0);
+        if (replacedJob.isLogLost()) {
+            // Its last checkpoint is unknown.
+            replaced.recordContinuation(successorId);
+        } else {
+            replaced.recordReplacement(successorId);
+        }
+    }
+
     static StartupException createRefusal(String cause) {
         return new StartupException(
                 cause + ", so those results would be published again. Pass --repeat-output to accept that");

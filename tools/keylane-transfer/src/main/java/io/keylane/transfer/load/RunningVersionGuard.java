@@ -8,6 +8,7 @@ import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.state.PinnedScan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an import for another version than the one whose workers would continue with it. They would run it as a
@@ -16,7 +17,9 @@ import java.util.List;
 public final class RunningVersionGuard {
     private RunningVersionGuard() {}
 
-    public static void checkWorkers(ClusterClient client, String jobName, StateCatalog imported) {
+    /** {@code declared} has the schemas of the command's version of the job. */
+    public static void checkWorkers(
+            ClusterClient client, String jobName, StateCatalog imported, List<StateSchema> declared) {
         if (client.describeCluster().jobs().stream().noneMatch(job -> job.name().equals(jobName))) {
             return;
         }
@@ -35,27 +38,42 @@ public final class RunningVersionGuard {
             }
             throw exception;
         }
-        checkCatalogs(running, imported);
+        checkCatalogs(running, imported, declared);
     }
 
-    /** Workers that cannot read {@code imported} are refused, and so change nothing. */
-    static void checkCatalogs(StateCatalog running, StateCatalog imported) {
+    /**
+     * Workers that cannot read {@code imported} are refused, and so change nothing. A state is also accepted if
+     * {@code declared} has the running format: a savepoint of any other version is then restored for these workers.
+     */
+    static void checkCatalogs(StateCatalog running, StateCatalog imported, List<StateSchema> declared) {
         List<StateSchema> runningSchemas =
                 running.schemas().stream().filter(schema -> !schema.isRemoved()).toList();
         if (imported.findUpgradeConflict(runningSchemas) != null) {
             return;
         }
         for (StateSchema schema : imported.schemas()) {
-            String runningFormat = running.schemas()
-                    .get(running.getStateId(schema.operator(), schema.state()))
-                    .valueFormat();
-            if (!runningFormat.equals(schema.valueFormat())) {
+            String runningFormat = findValueFormat(runningSchemas, schema);
+            String declaredFormat = findValueFormat(declared, schema);
+            if (runningFormat != null
+                    && declaredFormat != null
+                    && !runningFormat.equals(schema.valueFormat())
+                    && !runningFormat.equals(declaredFormat)) {
                 throw new StartupException(
                         ("Nothing was imported: the running workers declare state='%s' of operator='%s' with format='%s',"
                                         + " but the import has format='%s'. Upgrade the job first, or end its workers"
                                         + " and start the new version after the import")
-                                .formatted(schema.state(), schema.operator(), runningFormat, schema.valueFormat()));
+                                .formatted(schema.state(), schema.operator(), runningFormat, declaredFormat));
             }
         }
+    }
+
+    private static @Nullable String findValueFormat(List<StateSchema> schemas, StateSchema state) {
+        return schemas.stream()
+                .filter(schema -> !schema.isRemoved()
+                        && schema.operator().equals(state.operator())
+                        && schema.state().equals(state.state()))
+                .map(StateSchema::valueFormat)
+                .findFirst()
+                .orElse(null);
     }
 }

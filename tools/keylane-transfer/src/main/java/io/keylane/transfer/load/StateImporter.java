@@ -15,6 +15,7 @@ import io.keylane.engine.worker.PartitionDiscovery;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.transfer.session.ToolSession;
@@ -44,6 +45,7 @@ public final class StateImporter {
     private final ProgressReporter progress = new ProgressReporter("Importing");
     private boolean hasStarted;
     private boolean hasCommitted;
+    private boolean hasReachedFinalStep;
     /** The job of an unfinished import of other input, or 0. */
     private int discardedJobId;
 
@@ -54,6 +56,9 @@ public final class StateImporter {
             StateSource source,
             boolean replacesJob,
             OutputGuard guard) {
+        if (replacesJob) {
+            RunningVersionGuard.checkWorkers(client, jobName, source.getCatalog(), StateSchema.describeGraph(graph));
+        }
         this.client = client;
         this.jobName = jobName;
         this.source = source;
@@ -68,14 +73,21 @@ public final class StateImporter {
     }
 
     public void importState() throws IOException {
-        boolean hadImport = client.describeCluster().jobs().stream()
-                .anyMatch(job -> job.name().equals(jobName) && job.hasUnfinishedImport());
+        boolean hadImport = hasUnfinishedImport();
         try {
             for (int attemptCount = 1; !tryImport(attemptCount == MAX_ATTEMPT_COUNT); attemptCount++) {
                 progress.recordWait("a new attempt");
             }
         } catch (IOException | RuntimeException exception) {
-            if (hasCommitted) {
+            if (exception.getCause() instanceof EditException refusal && refusal.isDiscarded()) {
+                // An unfinished import is now that of another command.
+                throw exception;
+            } else if (hasReachedFinalStep) {
+                System.err.println(
+                        "The import failed in its last step, and the destination may already name it as the successor of"
+                                + " the original job. Repeat the command to finish it. After \"keylane state discard-import\","
+                                + " another restore may need --repeat-output.");
+            } else if (hasCommitted) {
                 System.err.println(
                         "The import is unfinished, and no job's state has changed. Repeat the command to continue it,"
                                 + " or discard it with \"keylane state discard-import\".");
@@ -84,6 +96,11 @@ public final class StateImporter {
             }
             throw exception;
         }
+    }
+
+    private boolean hasUnfinishedImport() {
+        return client.describeCluster().jobs().stream()
+                .anyMatch(job -> job.name().equals(jobName) && job.hasUnfinishedImport());
     }
 
     /** An import keeps a job that does not exist from starting on empty state. Only the operator ends that wait. */
@@ -132,6 +149,7 @@ public final class StateImporter {
             stopReplacedJob();
             CheckpointId replacedCheckpoint = client.describeOutput().checkpoint();
             guard.checkOutput(grant.instanceId(), true);
+            hasReachedFinalStep = true;
             long[] watermarks = source.getWatermarks(keyGroupCount);
             awaitStep(session, editor, session.submitStep(() -> editor.finishImport(watermarks, replacedCheckpoint)));
             return true;

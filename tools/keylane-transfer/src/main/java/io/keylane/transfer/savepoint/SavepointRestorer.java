@@ -38,7 +38,7 @@ public final class SavepointRestorer {
             Function<Destination, OutputSuccession> successionFactory = destination -> new OutputSuccession(
                     destination, manifest.jobInstanceId(), manifest.checkpoint(), manifest.streamCount());
             OutputGuard guard = repeatsOutput
-                    ? createRecordingGuard(graph, successionFactory)
+                    ? createRecordingGuard(client, graph, successionFactory)
                     : OutputGuard.continueOutput(client, graph, manifest.sourceOffsets(), successionFactory);
             new RegisteredSavepoints(client, jobName)
                     .registerSavepoint(directory, manifest.jobInstanceId(), manifest.checkpoint());
@@ -52,7 +52,7 @@ public final class SavepointRestorer {
 
     /** Returns a guard that refuses nothing, and records that the savepoint's output was continued. */
     private static OutputGuard createRecordingGuard(
-            JobGraph graph, Function<Destination, OutputSuccession> successionFactory) {
+            ClusterClient client, JobGraph graph, Function<Destination, OutputSuccession> successionFactory) {
         Destination destination = graph.getDestination();
         if (destination == null) {
             return OutputGuard.NONE;
@@ -60,7 +60,8 @@ public final class SavepointRestorer {
         graph.getOperations(Operation.Write.class).forEach(write -> write.sink().open());
         return (instanceId, isFinal) -> {
             if (isFinal) {
-                successionFactory.apply(destination).recordContinuation(instanceId);
+                OutputGuard.recordSuccessor(
+                        destination, successionFactory.apply(destination), client.describeOutput(), instanceId);
             }
         };
     }

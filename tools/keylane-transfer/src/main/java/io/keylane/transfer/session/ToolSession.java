@@ -10,6 +10,7 @@ import io.keylane.engine.edit.StateEditor;
 import io.keylane.node.ClientEnvironment;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.message.EditMessage.EditGrant;
+import io.keylane.protocol.message.EditReasons;
 import io.keylane.protocol.runtime.Environment;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,8 +40,9 @@ public final class ToolSession implements AutoCloseable {
                 access.securityDirectory(), access.isTlsEnabled(), loopFailure::completeExceptionally);
     }
 
-    /** Interrupts the job and runs {@code edit}, again if another attempt fences it. */
-    public static <T> T runEdit(ClusterClient client, String jobName, ProgressReporter progress, Edit<T> edit)
+    /** Interrupts the job and runs {@code edit}, again if another attempt fences it. It waits up to {@code queueTimeout} for other edits. */
+    public static <T> T runEdit(
+            ClusterClient client, String jobName, Duration queueTimeout, ProgressReporter progress, Edit<T> edit)
             throws IOException {
         for (int attemptCount = 1; ; attemptCount++) {
             try (ToolSession session = new ToolSession(client.getAccess())) {
@@ -50,8 +52,12 @@ public final class ToolSession implements AutoCloseable {
                         jobName,
                         null,
                         ClientSettings.DEFAULT);
-                EditGrant grant = session.awaitStep(
-                        session.submitStep(editor::startEdit), START_TIMEOUT, editor::getWaitReason, progress);
+                EditGrant grant = session.awaitGrant(
+                        session.submitStep(editor::startEdit),
+                        START_TIMEOUT,
+                        queueTimeout,
+                        editor::getWaitReason,
+                        progress);
                 return edit.applyEdit(session, editor, grant);
             } catch (EditException exception) {
                 if (!exception.isFenced() || attemptCount == MAX_ATTEMPT_COUNT) {
@@ -74,17 +80,33 @@ public final class ToolSession implements AutoCloseable {
     public <T> T awaitStep(
             CompletableFuture<T> step, Duration timeout, Supplier<String> waitReason, ProgressReporter progress)
             throws IOException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        return awaitGrant(step, timeout, timeout, waitReason, progress);
+    }
+
+    /** Like {@link #awaitStep}, but {@code queueTimeout} applies while another editor has the job, and {@code timeout} starts after that. */
+    <T> T awaitGrant(
+            CompletableFuture<T> step,
+            Duration timeout,
+            Duration queueTimeout,
+            Supplier<String> waitReason,
+            ProgressReporter progress)
+            throws IOException {
+        long startNanos = System.nanoTime();
+        long queueEndNanos = startNanos;
         while (step.handle((result, failure) -> false)
                 .completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS)
                 .join()) {
+            String reason = waitReason.get();
+            long nowNanos = System.nanoTime();
+            boolean isQueued = reason.equals(EditReasons.OTHER_EDITOR);
+            queueEndNanos = isQueued ? nowNanos : queueEndNanos;
+            Duration limit = isQueued ? queueTimeout : timeout;
             if (loopFailure.isDone()) {
                 Futures.getResult(loopFailure);
-            } else if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new ClusterUnavailableException(
-                        "Waited %d s for %s".formatted(timeout.toSeconds(), waitReason.get()));
+            } else if (nowNanos - (isQueued ? startNanos : queueEndNanos) >= limit.toNanos()) {
+                throw new ClusterUnavailableException("Waited %d s for %s".formatted(limit.toSeconds(), reason));
             }
-            progress.recordWait(waitReason.get());
+            progress.recordWait(reason);
         }
         return Futures.getResult(step);
     }

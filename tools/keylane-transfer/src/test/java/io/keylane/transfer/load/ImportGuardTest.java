@@ -2,6 +2,7 @@ package io.keylane.transfer.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.Job;
@@ -140,6 +141,36 @@ class ImportGuardTest {
         assertThat(new OutputSuccession(job, "original", new CheckpointId(1, 40), 1)
                         .findRepeatedOutput(new UUID(0, 2).toString(), false))
                 .contains("already continued");
+    }
+
+    @ParameterizedTest(name = "exportedId={0}")
+    @ValueSource(strings = {"original", "other"})
+    void acceptsLaterSavepointOfJobThatSurvivedImport(String exportedId) {
+        job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
+        assertThat(findRefusal(
+                        describeJob("original", 40, List.of(), 10),
+                        PUBLISHED_EXPORT.replace("original", exportedId),
+                        true))
+                .isNull();
+
+        assertThat(findRestoreConflict(50, 2, false)).contains("already continued");
+        assertThat(findRestoreConflict(51, 2, false)).isNull();
+    }
+
+    /** Expected to fail: nothing tells the destination that the retiring restore was discarded before its job started. */
+    @Test
+    void acceptsRestoreAfterDiscardedOneThatRetiredOriginal() {
+        job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
+        assertThat(findRestoreConflict(40, 2, true)).isNull();
+        assertThat(findRestoreConflict(40, 2, true)).as("the repeated command").isNull();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(findRestoreConflict(40, 3, true)).isNull());
+    }
+
+    private String findRestoreConflict(long savepointEpoch, long successorId, boolean isFinal) {
+        return new OutputSuccession(job, "original", new CheckpointId(1, savepointEpoch), 1)
+                .findRepeatedOutput(new UUID(0, successorId).toString(), isFinal);
     }
 
     private Throwable findRefusal(OutputResponse replacedJob, String headerFields, boolean repeatsOutput) {

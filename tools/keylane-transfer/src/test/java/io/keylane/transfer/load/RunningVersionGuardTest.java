@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 class RunningVersionGuardTest {
     private static final StateCatalog RUNNING = createCatalog("record(count:long)");
 
+    private static final StateCatalog EXTENDED = createCatalog("record(count:long,limit:int)");
+
     private static StateCatalog createCatalog(String valueFormat) {
         return new StateCatalog(List.of(new StateSchema(
                 "card", "profile", StateSchema.Kind.VALUE, "string", "", valueFormat, State.NO_EXPIRY, false)));
@@ -19,16 +21,25 @@ class RunningVersionGuardTest {
 
     @Test
     void refusesFieldThatRunningWorkersWouldDiscard() {
-        assertThatThrownBy(
-                        () -> RunningVersionGuard.checkCatalogs(RUNNING, createCatalog("record(count:long,limit:int)")))
+        assertThatThrownBy(() -> RunningVersionGuard.checkCatalogs(RUNNING, EXTENDED, EXTENDED.schemas()))
                 .hasMessageContainingAll("state='profile'", "Upgrade the job first");
     }
 
     @Test
     void acceptsSameVersionAndOneThatRunningWorkersCannotRead() {
         for (StateCatalog imported : List.of(RUNNING, createCatalog("record(count:String)"))) {
-            assertThatCode(() -> RunningVersionGuard.checkCatalogs(RUNNING, imported))
+            assertThatCode(() -> RunningVersionGuard.checkCatalogs(RUNNING, imported, imported.schemas()))
                     .doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void acceptsSavepointIfItOrCommandHasRunningVersion() {
+        assertThatCode(() -> {
+                    RunningVersionGuard.checkCatalogs(EXTENDED, RUNNING, EXTENDED.schemas());
+                    RunningVersionGuard.checkCatalogs(RUNNING, EXTENDED, RUNNING.schemas());
+                    RunningVersionGuard.checkCatalogs(RUNNING, RUNNING, EXTENDED.schemas());
+                })
+                .doesNotThrowAnyException();
     }
 }

@@ -25,14 +25,17 @@ import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
 import io.keylane.store.StoreMemory;
 import io.keylane.transfer.session.Futures;
+import io.keylane.transfer.state.ValueJson;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -169,6 +172,46 @@ class SavepointEraserTest {
         assertThat(new StateCatalog(schemas).findConflict(StateSchema.describeGraph(graph)))
                 .isNotNull();
 
+        assertThat(eraseKeys(List.of("a"), LOCK_TIMEOUT)).containsExactly(0);
+    }
+
+    @Test
+    void erasesTimersOfRemovedOperatorAndDeletesTheirFile() throws IOException {
+        schemas = schemas.stream()
+                .map(schema -> new StateSchema(
+                        "removed",
+                        schema.state(),
+                        schema.kind(),
+                        schema.keyFormat(),
+                        schema.mapKeyFormat(),
+                        schema.valueFormat(),
+                        schema.ttlMillis(),
+                        true))
+                .toList();
+        SavepointRuns earlierRuns = SavepointManifest.readManifest(directory).runs();
+        writeManifest(earlierRuns);
+        Function<ValueJson<?>, List<byte[]>> keySerializer = format -> List.of(format.serializeArgument("a"));
+
+        assertThat(SavepointEraser.eraseKeys(directory, graph, "counts", keySerializer, LOCK_TIMEOUT))
+                .isEmpty();
+        assertThat(SavepointEraser.eraseKeys(directory, graph, "removed", keySerializer, LOCK_TIMEOUT))
+                .containsExactly(0);
+
+        assertThat(earlierRuns.listFiles(directory).keySet()).noneMatch(Files::exists);
+        assertThat(SavepointEraser.eraseKeys(directory, graph, "removed", keySerializer, LOCK_TIMEOUT))
+                .isEmpty();
+    }
+
+    @Test
+    void keepsEqualKeyOfOtherOperator() throws IOException {
+        schemas = new ArrayList<>(schemas);
+        schemas.add(new StateSchema(
+                "other", "", StateSchema.Kind.TIMERS, schemas.get(0).keyFormat(), "", ""));
+        writeManifest(SavepointManifest.readManifest(directory).runs());
+
+        assertThat(SavepointEraser.eraseKeys(
+                        directory, graph, "other", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
+                .isEmpty();
         assertThat(eraseKeys(List.of("a"), LOCK_TIMEOUT)).containsExactly(0);
     }
 
