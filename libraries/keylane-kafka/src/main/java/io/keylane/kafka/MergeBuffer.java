@@ -23,7 +23,7 @@ final class MergeBuffer implements AutoCloseable {
     private final ArrayDeque<ConsumerRecord<byte[], byte[]>> decodedRecords = new ArrayDeque<>();
 
     private final ArrayDeque<FetchedRecords> responses = new ArrayDeque<>();
-    private final long decodedCapacityBytes;
+    private long decodedCapacityBytes;
     private long decodedBytes;
     private long responseBytes;
 
@@ -46,6 +46,10 @@ final class MergeBuffer implements AutoCloseable {
         decodedOffset = start.offset();
         decodedLeaderEpoch = start.generation() - 1;
         fetchedOffset = start.offset();
+    }
+
+    void setDecodedCapacityBytes(long capacityBytes) {
+        decodedCapacityBytes = capacityBytes;
     }
 
     /** Ignores a response that does not contain {@code fetchedOffset}: it was requested before an eviction, or repeats one that was. */

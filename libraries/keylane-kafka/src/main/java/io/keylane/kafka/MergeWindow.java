@@ -24,7 +24,11 @@ final class MergeWindow {
 
     /** {@code sampleIndex} is that of the first sample of end offsets that covers the record. */
     record Entry(
-            ConsumerRecord<byte[], byte[]> record, @Nullable ByteBuffer key, long sampleIndex, Trust trust) {
+            ConsumerRecord<byte[], byte[]> record,
+            @Nullable ByteBuffer key,
+            long sampleIndex,
+            Trust trust,
+            long largeRecordBytes) {
         /** Returns whether a delay of a record with {@code earlierTimestamp} is the likelier cause of their order than this timestamp. */
         boolean isTrusted(boolean hasOnlyDefaultPartitioners, long earlierTimestamp) {
             return (trust == Trust.ALWAYS || (trust == Trust.IF_DEFAULT_PARTITIONER && hasOnlyDefaultPartitioners))
@@ -38,7 +42,7 @@ final class MergeWindow {
     /** The first sample that has an offset which was not added, or else the next sample. */
     long sampleIndex;
 
-    private final long capacityBytes;
+    private long capacityBytes;
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private long byteCount;
 
@@ -53,6 +57,10 @@ final class MergeWindow {
     MergeWindow(long startOffset, long capacityBytes) {
         nextOffset = startOffset;
         this.capacityBytes = capacityBytes;
+    }
+
+    void setCapacityBytes(long newCapacityBytes) {
+        capacityBytes = newCapacityBytes;
     }
 
     boolean isFull() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The partitions that lag share {@code bufferBytes} for their responses. Beyond that size, the least recently used ones are evicted,
  * and the same size again holds the first records of those. Twice that size holds records that exceed their window.
+ * The open readers of a process divide its budgets.
  *
  * <p>Thread ownership: the task's thread, except for the methods of the listener.
  */
@@ -32,6 +33,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     private static final long WINDOW_BYTES = 16 << 20;
+    private static final long PROCESS_BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 16;
+    private static final long PROCESS_WINDOW_BYTES =
+            Math.max(WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 32);
+    private static final AtomicInteger OPEN_COUNT = new AtomicInteger();
     private static final int MIN_FETCH_BYTES = 16 << 10;
     private static final long MIN_SAMPLE_INTERVAL_MILLIS = 10;
 
@@ -52,7 +57,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     private final long switchEndMillis;
     private final Queue<Sample> newSamples = new ConcurrentLinkedQueue<>();
     private final AtomicInteger sampleCount = new AtomicInteger();
-    private final long bufferBytes;
+    private final long maxBufferBytes;
+    private long bufferBytes;
+    private int dividedReaderCount = 1;
+    private boolean isClosed;
     private long finalSampleIndex = Long.MAX_VALUE;
     private long lastSampleIndex;
     private long useCount;
@@ -69,6 +77,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             long bufferBytes,
             Runnable wakeUp) {
         this.bufferBytes = bufferBytes;
+        maxBufferBytes = bufferBytes;
         this.alignment = alignment;
         this.wakeUp = wakeUp;
         queue = new FetchQueue(partitions, alignment, wakeUp);
@@ -90,6 +99,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
         fetcher.startSampling(queue, partitions.size(), this);
+        OPEN_COUNT.incrementAndGet();
     }
 
     @Override
@@ -107,6 +117,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     @Override
     public int pollRecords(SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
         RuntimeException failure = queue.findFailure();
+        divideBudgets();
         takeSamples();
         for (PartitionInput input : inputs) {
             input.takeResponses();
@@ -164,6 +175,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
 
     @Override
     public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            OPEN_COUNT.decrementAndGet();
+        }
         queue.close();
         fetcher.removeReader(queue);
         inputs.forEach(input -> input.buffer.close());
@@ -176,6 +191,20 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             byteCount += input.buffer.getRetainedBytes();
         }
         return byteCount;
+    }
+
+    long getBufferBytes() {
+        return bufferBytes;
+    }
+
+    private void divideBudgets() {
+        int readerCount = Math.max(1, OPEN_COUNT.get());
+        if (readerCount != dividedReaderCount) {
+            dividedReaderCount = readerCount;
+            bufferBytes = Math.min(maxBufferBytes, PROCESS_BUFFER_BYTES / readerCount);
+            merger.setCapacity(Math.min(WINDOW_BYTES, PROCESS_WINDOW_BYTES / readerCount), 2 * bufferBytes);
+            inputs.forEach(input -> input.buffer.setDecodedCapacityBytes(bufferBytes / inputs.size()));
+        }
     }
 
     /** Returns the next whole record, or null if that needs a response or a sample. */

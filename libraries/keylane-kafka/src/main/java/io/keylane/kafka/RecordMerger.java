@@ -43,12 +43,15 @@ final class RecordMerger {
     /** A leader's failover, with the producer's retries, delays a record by less than this. */
     private static final long MAX_FAILOVER_MILLIS = 20_000;
 
+    /** Without an outage, a record waits less than this in its producer. */
+    private static final long MAX_BATCHING_MILLIS = 1000;
+
     private record Sample(long[] endOffsets, long epochMillis) {}
 
     private final MergeWindow[] windows;
     private final List<Integer> formerCounts;
-    private final long capacityBytes;
-    private final long maxLargeRecordBytes;
+    private long capacityBytes;
+    private long maxLargeRecordBytes;
 
     /** The end offsets by partition, from {@code firstSampleIndex} on. They never decrease. */
     private final List<Sample> samples = new ArrayList<>();
@@ -77,6 +80,15 @@ final class RecordMerger {
         windows = Arrays.stream(startOffsets)
                 .mapToObj(offset -> new MergeWindow(offset, capacityBytes / startOffsets.length))
                 .toArray(MergeWindow[]::new);
+    }
+
+    /** The parameters are those of the constructor. Records that the windows already have stay. */
+    void setCapacity(long newCapacityBytes, long newMaxLargeRecordBytes) {
+        capacityBytes = newCapacityBytes;
+        maxLargeRecordBytes = newMaxLargeRecordBytes;
+        for (MergeWindow window : windows) {
+            window.setCapacityBytes(capacityBytes / windows.length);
+        }
     }
 
     /** Returns the sample's index. {@code epochMillis} is the wall clock at its end. */
@@ -138,14 +150,15 @@ final class RecordMerger {
         if (window.sampleIndex == getNextSampleIndex()) {
             return false;
         }
-        boolean needsStub = largeRecordBytes + getLargeRecordBytes(record) > maxLargeRecordBytes;
+        boolean needsStub = getLargeRecordBytes(record) > Math.max(0, maxLargeRecordBytes - largeRecordBytes);
         ConsumerRecord<byte[], byte[]> retained = needsStub ? new RecordStub(record) : record;
         largeRecordBytes += getLargeRecordBytes(retained);
         var entry = new Entry(
                 retained,
                 record.key() == null ? null : ByteBuffer.wrap(record.key()),
                 window.sampleIndex,
-                assessTimestamp(record, window.sampleIndex));
+                assessTimestamp(record, window.sampleIndex),
+                getLargeRecordBytes(retained));
         window.addEntry(entry);
         if (entry.key() != null) {
             getKeyQueue(entry.key(), record.partition()).addLast(entry);
@@ -299,15 +312,19 @@ final class RecordMerger {
                 return breakCycle(path.subList(cycleIndex, path.size()));
             }
             path.add(head);
+            Entry delayed = predecessor;
             predecessor = findPredecessor(head);
             if (predecessor == null) {
-                return mayHaveHiddenPredecessor(head, candidate) ? selectEarliest(path) : head;
+                return mayHaveHiddenPredecessor(head, delayed) ? selectEarliest(path) : head;
             }
         }
     }
 
-    private boolean mayHaveHiddenPredecessor(Entry head, Entry candidate) {
-        return head.isTrusted(hasOnlyDefaultPartitioners, candidate.record().timestamp())
+    /** {@code delayed} is behind {@code head}, and another partition has a later record of its key. Beyond batching, that shows a misdated head. */
+    private boolean mayHaveHiddenPredecessor(Entry head, Entry delayed) {
+        return head.record().timestamp() - MAX_BATCHING_MILLIS
+                        <= delayed.record().timestamp()
+                && head.isTrusted(hasOnlyDefaultPartitioners, delayed.record().timestamp())
                 && IntStream.range(0, windows.length)
                         .anyMatch(partition -> partition != head.record().partition()
                                 && windows[partition].mayHideEarlierRecord(
@@ -379,7 +396,7 @@ final class RecordMerger {
     private ConsumerRecord<byte[], byte[]> removeHead(Entry head) {
         int partition = head.record().partition();
         windows[partition].removeEntry();
-        largeRecordBytes -= getLargeRecordBytes(head.record());
+        largeRecordBytes -= head.largeRecordBytes();
         if (head.key() != null) {
             ArrayDeque<Entry> queue = getKeyQueue(head.key(), partition);
             queue.removeFirst();

@@ -225,6 +225,29 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
+    @Test
+    void dividesBufferAmongOpenReaders() {
+        List<PartitionOffset> starts = source.discoverPartitions();
+        var identifiedTopic =
+                new Fetcher.Topic(cluster.getProperties(), topic, starts.get(0).identity());
+        long processBytes = Runtime.getRuntime().maxMemory() / 16;
+        try (var first = new MergingReader(
+                        identifiedTopic, starts, new ManualAlignment(List.of(2, 3)), 0, processBytes, () -> {});
+                var second = new TestReader(
+                        starts,
+                        wakeUp -> new MergingReader(
+                                identifiedTopic,
+                                starts,
+                                new ManualAlignment(List.of(2, 3)),
+                                0,
+                                processBytes,
+                                wakeUp))) {
+            first.pollRecords(second, 1);
+
+            assertThat(first.getBufferBytes()).isEqualTo(processBytes / 2);
+        }
+    }
+
     /** With an equal share for each partition, the backlog needs over 60 fetches, each of which waits for {@code fetch.max.wait.ms}. */
     @Test
     @Timeout(45)

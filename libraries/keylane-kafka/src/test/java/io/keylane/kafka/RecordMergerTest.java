@@ -210,6 +210,18 @@ class RecordMergerTest {
     }
 
     @Test
+    void readsPastTrustedFutureRecordToVisibleEarlierRecordOfKey() {
+        takeSample();
+        appendRecord(1, "future", 3000);
+        appendRecord(1, "card", 1000);
+        appendRecord(2, "card", 1001);
+        IntStream.range(0, 500).forEach(index -> appendRecord(0, "other", 1002 + index));
+        drainLogs();
+
+        assertKeyOrder();
+    }
+
+    @Test
     void extendsWindowThatHasMostlyFutureRecords() {
         mergeKeyBehindFutureRecords(30);
 
