@@ -46,7 +46,8 @@ public final class CpuFaults {
                 .replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
         String core = allowedCores.replaceFirst("\\D.*", "");
         Signals.runShellCommand("taskset -a -p -c %s %d >/dev/null".formatted(core, process.pid()));
-        runProcesses(List.of("taskset", "-c", core, "sh", "-c", BUSY_LOOP), busyLoopCount, duration);
+        // With autogrouping, Linux divides a core among sessions, so loops in one session would get only half of it.
+        runProcesses(List.of("setsid", "taskset", "-c", core, "sh", "-c", BUSY_LOOP), busyLoopCount, duration);
         Signals.runShellCommand("taskset -a -p -c %s %d >/dev/null".formatted(allowedCores, process.pid()));
     }
 
