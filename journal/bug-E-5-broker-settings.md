@@ -11,5 +11,8 @@
 **Why the former timeout needs the allowance.** A transaction coordinator has one request per broker in flight, and sends a marker to the new leader only when that request has timed out.
 Until then a `read_committed` consumer sees nothing after the open transaction, whatever any client does. With a timeout of 4 s, no program can keep a limit of 2 s.
 
+**Results.** With three workers on four cores, both untuned cases meet their limits in both modes, and so does `paused_broker`. `deposed_input_leader` in transactions
+[misses the restored limit](bug-known-33-missed-time-limits.md) by 246 ms.
+
 **The single broker.** A run of `faults.properties` in transactions killed it three times, beside kills of each role, two additions of partitions, a savepoint and a restore. All output of 2,110,200 records was right.
 No log showed an omitted marker in that run; `ReplicatedTopicTest` forces one.
