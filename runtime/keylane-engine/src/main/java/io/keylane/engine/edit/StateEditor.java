@@ -209,6 +209,13 @@ public final class StateEditor implements MessageHandler {
         });
     }
 
+    /** Like {@link #getPlacement}, but fails once the coordinators have ended the edit. */
+    public CompletableFuture<Placement> readPlacement() {
+        return finished.isDone()
+                ? finished.thenApply(checkpoint -> getPlacement())
+                : CompletableFuture.completedFuture(getPlacement());
+    }
+
     public Placement getPlacement() {
         return getSession().placement;
     }

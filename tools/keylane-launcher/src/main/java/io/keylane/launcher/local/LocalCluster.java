@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -262,6 +263,18 @@ public final class LocalCluster {
                     .toList();
             // One job's failure does not cut the last checkpoint of another short.
             CompletableFuture.allOf(stops.toArray(CompletableFuture[]::new)).join();
+            List<String> unstoppedNames = manifest.findNodes(Role.WORKER).stream()
+                    .map(this::getJobName)
+                    .filter(name -> !jobNames.contains(name))
+                    .distinct()
+                    .toList();
+            if (!unstoppedNames.isEmpty() && mayHaveRunningJob(liveNodes, unstoppedNames::contains)) {
+                return new StopResult(
+                        null,
+                        "no worker of jobs=%s was running; jobs=%s stopped at a checkpoint"
+                                .formatted(unstoppedNames, jobNames),
+                        true);
+            }
             return new StopResult(
                     stops.stream().map(CompletableFuture::join).collect(Collectors.joining(", ")), "", false);
         } catch (CompletionException exception) {
@@ -274,12 +287,17 @@ public final class LocalCluster {
     }
 
     private boolean mayHaveRunningJob(List<LocalNode> liveNodes) {
+        return mayHaveRunningJob(liveNodes, name -> true);
+    }
+
+    private boolean mayHaveRunningJob(List<LocalNode> liveNodes, Predicate<String> isSelectedJob) {
         if (liveNodes.stream().filter(node -> node.role() == Role.COORDINATOR).count() < 2) {
             return !liveNodes.isEmpty();
         }
         Set<JobState> haltedStates = Set.of(JobState.STOPPED, JobState.FAILED, JobState.FINISHED);
         try {
             return !createClient(null).describeCluster().jobs().stream()
+                    .filter(job -> isSelectedJob.test(job.name()))
                     .allMatch(job -> haltedStates.contains(job.jobState()));
         } catch (ClusterUnavailableException exception) {
             return true;

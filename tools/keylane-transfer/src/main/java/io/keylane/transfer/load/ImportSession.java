@@ -32,6 +32,6 @@ public record ImportSession(
     }
 
     public Placement readPlacement() throws IOException {
-        return awaitStep(tool.submitStep(() -> CompletableFuture.completedFuture(editor.getPlacement())));
+        return awaitStep(tool.submitStep(editor::readPlacement));
     }
 }

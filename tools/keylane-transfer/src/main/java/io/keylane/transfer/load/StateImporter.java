@@ -131,8 +131,7 @@ public final class StateImporter {
                     session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);
             EditGrant grant = awaitStep(session, editor, session.submitStep(editor::startEdit));
             int keyGroupCount = grant.placement().getShardCount();
-            if ((plan.keyGroupCount() != 0 && plan.keyGroupCount() != keyGroupCount)
-                    || !source.seekProgress(grant.progress(), keyGroupCount)) {
+            if (mayHaveOtherKeyGroupCount(plan, grant) || !source.seekProgress(grant.progress(), keyGroupCount)) {
                 guard.checkOutput(plan.instanceId(), false);
                 System.err.println("Discarding an unfinished import of other input.");
                 discardedJobId = grant.jobId();
@@ -159,6 +158,13 @@ public final class StateImporter {
             }
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
+    }
+
+    /** Without a count in {@code plan}, an earlier import that has loaded nothing must not decide it. */
+    static boolean mayHaveOtherKeyGroupCount(ImportPlan plan, EditGrant grant) {
+        return plan.keyGroupCount() == 0
+                ? grant.progress().isEmpty() && !grant.instanceId().equals(plan.instanceId())
+                : plan.keyGroupCount() != grant.placement().getShardCount();
     }
 
     /** A job that completes checkpoints publishes them before it ends. The guard decides about any other one. */
