@@ -8,6 +8,9 @@ The last operator then received them one by one, so its unfinished records never
 
 **Fix.** `FragmentCredits` counts the epochs that have not passed the next fragment, and allows them twice the credit in all. `SourcePolling` counts an epoch's records until it is sent.
 
+The reuse had hidden a slow start: the estimate of an operator's output per record began at 1 with the weight of 64 records. A job whose first operator emits nothing at first, such as a window, then read 8 records per checkpoint for over 70 checkpoints.
+The initial estimate now has the weight of one record (`BackpressureScenarioTest.raisesCreditWithinFewCheckpointsIfChainedOperatorGetsNoRecords`).
+
 **Test.** `LargeValueScenarioTest.boundsMemoryOfChainedOperatorBehindSlowOperator`. With calls of 400 ms in the first operator, one task's cache held 1.44 times the budget of the whole worker; now it holds 0.4 times that.
 
-**Cost.** In simulated time, 480 such records take 42 s instead of 16 s, and 5.5 s instead of 4.5 s with calls that return at once.
+**Cost.** In simulated time, 480 such records take 42 s instead of 16 s, and 5.5 s instead of 4.5 s with calls that return at once. A million cheap records took 11.6 s instead of 10.5 s on a local cluster (one run each, on a busy machine).

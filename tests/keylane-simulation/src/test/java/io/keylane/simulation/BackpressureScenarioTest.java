@@ -177,6 +177,37 @@ class BackpressureScenarioTest {
     }
 
     @Test
+    void firesEventTimersWhileOneKeyHasManyProcessingTimers() {
+        callTime = Duration.ofMillis(20);
+        IntStream.range(0, 2500)
+                .forEach(index -> cluster.input.appendRecord(0, new Event("slow", 0, "processing-timer:call")));
+        // A preceding slow key of the same task could raise the bound of processing-time timers alone.
+        IntStream.range(0, 8).forEach(key -> IntStream.range(0, 100)
+                .forEach(
+                        index -> cluster.input.appendRecord(0, new Event("other-" + key, 0, "processing-timer:call"))));
+        cluster.input.appendRecord(0, new Event("slow", 0, "timer:emit:first"));
+        cluster.input.appendRecord(0, new Event("slow", 1, "timer:emit:second"));
+        startWorkers(1);
+        cluster.runUntil(() -> callCount > 1300);
+
+        advanceWatermark(2 * TIMER_MILLIS);
+
+        // The processing-time timers take 40 s more.
+        cluster.simulation.runUntil(() -> cluster.getOutputs().contains("second"), Duration.ofSeconds(5));
+    }
+
+    @Test
+    void raisesCreditWithinFewCheckpointsIfChainedOperatorGetsNoRecords() {
+        cluster.chainedFunction = new ScriptedFunction();
+        IntStream.range(0, 2000).forEach(index -> cluster.input.appendRecord(0, new Event("key-" + index, 0, "")));
+        startWorkers(2);
+
+        cluster.commitInput();
+
+        assertThat(cluster.getJobRecord().getCompleted().epoch()).isLessThan(30);
+    }
+
+    @Test
     void doesNotRollBackForLateTimersOfOneRecord() {
         startWorkers(1);
         advanceWatermark(2 * TIMER_MILLIS);

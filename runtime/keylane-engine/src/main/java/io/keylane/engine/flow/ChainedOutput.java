@@ -20,6 +20,9 @@ public final class ChainedOutput {
     private long creditBytes;
     private double bytesPerTimer = PendingBytes.TYPICAL_RECORD_BYTES;
     private double bytesPerRecordByte = 1;
+    /** The records that {@code bytesPerRecordByte} covers. Its initial value counts as one, so that few records correct it. */
+    private double measuredRecordCount = 1;
+
     private long roundTimerBytes;
     private long roundRecordBytes;
 
@@ -56,14 +59,18 @@ public final class ChainedOutput {
     public void finishRound(InputFlow recordFlow, InputFlow timerFlow) {
         long timerCount = timerFlow.getRoundFinishedCount();
         if (timerCount > 0) {
-            bytesPerTimer = updateMean(bytesPerTimer, (double) roundTimerBytes / timerCount, timerCount);
+            bytesPerTimer =
+                    updateMean(bytesPerTimer, (double) roundTimerBytes / timerCount, timerCount, MEAN_INVOCATION_COUNT);
             roundTimerBytes = 0;
         }
         if (recordFlow.getRoundFinishedCount() > 0) {
             bytesPerRecordByte = updateMean(
                     bytesPerRecordByte,
                     (double) roundRecordBytes / recordFlow.getRoundFinishedBytes(),
-                    recordFlow.getRoundFinishedCount());
+                    recordFlow.getRoundFinishedCount(),
+                    measuredRecordCount);
+            measuredRecordCount =
+                    Math.min(MEAN_INVOCATION_COUNT, measuredRecordCount + recordFlow.getRoundFinishedCount());
             roundRecordBytes = 0;
         }
     }
@@ -78,7 +85,7 @@ public final class ChainedOutput {
         return outputCreditBytes <= 0 ? outputCreditBytes : (long) Math.max(1, outputCreditBytes / bytesPerRecordByte);
     }
 
-    private static double updateMean(double mean, double sample, long sampleCount) {
-        return mean + (sample - mean) * sampleCount / (sampleCount + MEAN_INVOCATION_COUNT);
+    private static double updateMean(double mean, double sample, long sampleCount, double meanCount) {
+        return mean + (sample - mean) * sampleCount / (sampleCount + meanCount);
     }
 }

@@ -276,6 +276,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     private void changeTimer(long timeMillis, String tag, boolean isSet) {
         writeTimerKey(timeMillis, tag, TimeDomain.EVENT_TIME);
-        getWriteSet().timerChanges.add(new WriteSet.TimerChange(keyWriter.toByteArray(), isSet));
+        getWriteSet().addTimerChange(keyWriter.toByteArray(), isSet);
+        getWriteSet().checkGrowth(services.maxWriteBytes);
     }
 }

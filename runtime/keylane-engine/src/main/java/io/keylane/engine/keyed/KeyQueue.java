@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.TimeDomain;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ final class KeyQueue {
     /** Has bit {@code flowIndex} modulo 64 of each record that has joined the queue. Timers have a {@link TimerQueueLimit}. */
     private long flowMask;
 
-    private int timerCount;
+    private int processingTimerCount;
 
     /** The invocation whose first callback has started and whose last has not finished. */
     private @Nullable Invocation owner;
@@ -62,7 +63,14 @@ final class KeyQueue {
 
     /** Returns the number of due timers that have not started. */
     int getTimerCount() {
-        return timerCount;
+        return getTimerCount(TimeDomain.EVENT_TIME) + processingTimerCount;
+    }
+
+    int getTimerCount(TimeDomain domain) {
+        if (domain == TimeDomain.PROCESSING_TIME) {
+            return processingTimerCount;
+        }
+        return dueTimers == null ? 0 : dueTimers.size();
     }
 
     /** Adds the invocations that will probably run next to {@code batch}, until it has {@code maxSize} elements. */
@@ -81,7 +89,7 @@ final class KeyQueue {
     void addRecord(Invocation record) {
         addedCount++;
         if (record.isProcessingTimer) {
-            timerCount++;
+            processingTimerCount++;
         } else {
             flowMask |= 1L << record.flowIndex;
         }
@@ -131,7 +139,6 @@ final class KeyQueue {
         dueTimers.put(timerKey, timer);
         firstTimerMillis = Math.min(firstTimerMillis, StorageKeys.getTimerTime(timerKey));
         addedCount++;
-        timerCount++;
     }
 
     /** Returns the latest of {@code minEpoch} and the epochs of the waiting invocations that precede {@code timerKey}. */
@@ -175,7 +182,7 @@ final class KeyQueue {
         }
         owner = invocation;
         startedCount++;
-        timerCount -= invocation.timerKey != null || invocation.isProcessingTimer ? 1 : 0;
+        processingTimerCount -= invocation.isProcessingTimer ? 1 : 0;
         if (invocation.timerKey != null) {
             Objects.requireNonNull(dueTimers).remove(invocation.timerKey);
             if (dueTimers.isEmpty()) {

@@ -50,7 +50,7 @@ final class TimerQueueLimit {
     }
 
     boolean isAtBound(KeyQueue queue) {
-        int timerCount = queue.getTimerCount();
+        int timerCount = queue.getTimerCount(domain);
         return timerCount > Math.max(SlowKeys.MIN_QUEUE_LENGTH, slowKeyTimerCount)
                 && (timerCount >= maxTimerCount || timerCount >= monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS));
     }
@@ -72,7 +72,7 @@ final class TimerQueueLimit {
     /** Follows a callback of {@code queue}, which has {@code deferredTimers}. */
     void raiseBound(KeyQueue queue, SortedSet<byte[]> deferredTimers) {
         if (!queue.hasDependentWait) {
-            if (queue.getTimerCount() + deferredTimers.size() >= maxTimerCount
+            if (queue.getTimerCount(domain) + deferredTimers.size() >= maxTimerCount
                     && ++fastTimerCount >= maxTimerCount / 2) {
                 fastTimerCount = 0;
                 maxTimerCount *= 2;

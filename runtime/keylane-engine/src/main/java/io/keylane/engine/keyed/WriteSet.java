@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteSet {
     private static final byte[] ABSENT_CELL = {0};
 
+    /** The length of the key, and an empty cell. */
+    private static final int TIMER_ENTRY_OVERHEAD_BYTES = 4;
+
     record TimerChange(byte[] timerKey, boolean isSet) {}
 
     /** Puts and deletes in the format of {@code Entries}. */
@@ -35,23 +38,30 @@ final class WriteSet {
     /** The prefixes of the collections whose stored entries are hidden, until {@link PendingClear} deletes them. */
     private List<byte[]> clearedPrefixes = List.of();
 
-    /** The size of {@code entries} after overwritten ones were last removed. */
+    /** The result of {@link #getStateBytes} after overwritten entries were last removed. */
     private int deduplicatedBytes;
+
+    private int timerBytes;
+
+    void addTimerChange(byte[] timerKey, boolean isSet) {
+        timerChanges.add(new TimerChange(timerKey, isSet));
+        timerBytes += timerKey.length + TIMER_ENTRY_OVERHEAD_BYTES;
+    }
 
     /** Like {@link #checkSize}, but allows a quarter more after a check, so that frequent calls take linear time. */
     void checkGrowth(long maxBytes) {
-        if (entries.getSize() > deduplicatedBytes + deduplicatedBytes / 4) {
+        if (getStateBytes() > deduplicatedBytes + deduplicatedBytes / 4) {
             checkSize(maxBytes);
         }
     }
 
-    /** Throws if the last entries of all keys exceed {@code maxBytes}, which must not be above the size of a segment. */
+    /** Throws if the last entries of all keys and the timer changes exceed {@code maxBytes}, which must not be above the size of a segment. */
     void checkSize(long maxBytes) {
-        if (entries.getSize() > maxBytes) {
+        if (getStateBytes() > maxBytes) {
             EntryDeduplicator.removeOverwrittenEntries(entries);
-            deduplicatedBytes = entries.getSize();
+            deduplicatedBytes = getStateBytes();
             indexedBytes = 0;
-            SizeLimits.checkWriteSize(entries.getSize(), maxBytes);
+            SizeLimits.checkWriteSize(getStateBytes(), maxBytes);
         }
     }
 
@@ -99,12 +109,17 @@ final class WriteSet {
         entries.truncate(0);
         output.truncate(0);
         timerChanges.clear();
+        timerBytes = 0;
         deduplicatedBytes = 0;
         if (cellsByKey != null) {
             cellsByKey = null;
             indexedBytes = 0;
             clearedPrefixes = List.of();
         }
+    }
+
+    private int getStateBytes() {
+        return entries.getSize() + timerBytes;
     }
 
     private SortedMap<byte[], byte[]> indexCells() {

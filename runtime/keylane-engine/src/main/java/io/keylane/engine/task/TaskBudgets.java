@@ -23,6 +23,7 @@ final class TaskBudgets {
     private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
 
     private final TaskLimits limits;
+    private final long epochBytes;
     private final InputFlows flows;
 
     private final StateCache cache;
@@ -36,9 +37,10 @@ final class TaskBudgets {
     private boolean isCacheFull;
     private long checkpointRequestEpoch;
 
-    /** {@code floor} names the task's attempt and the epoch of its parent. */
+    /** {@code epochBytes} is that of {@code limits}, or less on a small heap. {@code floor} names the task's attempt and the epoch of its parent. */
     TaskBudgets(
             TaskLimits limits,
+            long epochBytes,
             InputFlows flows,
             CheckpointId floor,
             StateCache cache,
@@ -48,6 +50,7 @@ final class TaskBudgets {
             KeyedExecutor executor,
             StateClient client) {
         this.limits = limits;
+        this.epochBytes = epochBytes;
         this.flows = flows;
 
         this.floor = floor;
@@ -112,7 +115,7 @@ final class TaskBudgets {
 
     private boolean needsCheckpoint() {
         return isCacheFull
-                || epochs.getOpenBytes() > limits.epochBytes()
-                || epochs.getIncompleteBytes() / MAX_INCOMPLETE_EPOCH_BUDGETS > limits.epochBytes();
+                || epochs.getOpenBytes() > epochBytes
+                || epochs.getIncompleteBytes() / MAX_INCOMPLETE_EPOCH_BUDGETS > epochBytes;
     }
 }

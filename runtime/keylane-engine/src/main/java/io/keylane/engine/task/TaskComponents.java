@@ -155,6 +155,7 @@ final class TaskComponents {
                 counter,
                 effectBudget.getMaxWriteBytes(),
                 environment.isWarmUp());
+        long epochBytes = Math.min(limits.epochBytes(), effectBudget.getTaskBytes());
         int workerCount = assignment.workers().size();
         drainBudget = new DrainBudget(limits.drainTimeNanos(), loop.getNanos());
         flows = new InputFlows(
@@ -162,7 +163,7 @@ final class TaskComponents {
                 workerCount,
                 () -> new FlowController(
                         limits.pendingRecordBytes(),
-                        Math.min(limits.epochBytes(), effectBudget.getTaskBytes()),
+                        epochBytes,
                         drainBudget,
                         FlowController.computeInitialBytes(
                                 workerCount, environment.replayMarks().computeInitialRecordCount(effectBudget)),
@@ -193,6 +194,7 @@ final class TaskComponents {
         window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, onProgress);
         budgets = new TaskBudgets(
                 limits,
+                epochBytes,
                 flows,
                 new CheckpointId(attempt, completedEpoch),
                 cache,

@@ -235,6 +235,37 @@ class TaskMemoryTest {
     }
 
     @Test
+    void namesRecordWhoseTimersExceedSmallHeap() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        scenario.sendEvent("key", 0, "timers 100 1000");
+        scenario.sendEvent("key", 0, "timers 300 1000");
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(1);
+        assertThat(failure.message()).contains("a quarter of the worker's heap");
+    }
+
+    @Test
+    void pausesAtTaskPartOfSmallHeapWhileNoCheckpointCompletes() {
+        int outputBytes = 3900;
+        int taskCount = 8;
+        long budgetBytes = 8L * MEBIBYTE;
+        long hourNanos = Duration.ofHours(1).toNanos();
+        TaskScenario scenario = new TaskScenario(
+                this::addOperator, TaskScenario.DEFAULT_LIMITS, new TaskTiming(0, 0, 0, 0, hourNanos, 0, 1000));
+        scenario.cluster.effectBudget = new EffectBudget(budgetBytes, taskCount, LARGE_HEAP_BYTES);
+        scenario.cluster.startAttempt(1);
+        IntStream.range(0, 2000).forEach(key -> scenario.sendEvent("key " + key, 0, "emit 1 " + outputBytes));
+
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat((2000 - scenario.input.countUnreadOffsets()) * outputBytes)
+                .isPositive()
+                .isLessThan(budgetBytes / taskCount);
+    }
+
+    @Test
     void decodesLargePageOnlyOnce() {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
         scenario.sendEvent("key", 0, "put 100 1000");
@@ -371,6 +402,12 @@ class TaskMemoryTest {
                 context -> {
                     String text = "x".repeat(Integer.parseInt(words.get(2)));
                     IntStream.range(0, Integer.parseInt(words.get(1))).forEach(index -> context.emit(text));
+                };
+            case "timers" ->
+                context -> {
+                    String padding = "x".repeat(Integer.parseInt(words.get(2)));
+                    IntStream.range(0, Integer.parseInt(words.get(1)))
+                            .forEach(index -> context.setTimer(1000, index + padding));
                 };
             case "clear" -> context -> context.clear(MAP);
             default -> context -> markerCount += context.isSpeculative() ? 0 : 1;
