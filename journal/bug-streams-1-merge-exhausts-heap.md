@@ -12,7 +12,8 @@
 
 **Second fix.** Each window still held one whole record, and each open cursor the buffer of its last one. Records that exceed their window now share twice the buffer's size. Beyond that, the window keeps a `RecordStub` with the key and the timestamp,
 and the reader fetches the record again when it is next. A cursor releases a large buffer at once, and a response is not decoded until a sample covers its first record. A lagging reader also kept every sample, 8 bytes per partition each; after the
-final sample, it keeps 64. The tests are `RecordMergerTest.staysWithinCapacityWithLargeRecordInEachPartition` and the rows with large values of the test above. The limit on samples has no test.
+final sample, it keeps 64. The tests are `RecordMergerTest.staysWithinCapacityWithLargeRecordInEachPartition` and the rows with large values of the test above. The limit on samples has no test. The first version fetched again from the
+last emitted record, so retention of a marker between the two stopped the job; a model's test of the merge noted that (`fetchesLargeRecordAgainAfterRetentionHasRemovedMarkerBeforeIt`).
 
 Outside the merge, a queued partition's batches kept their whole response alive, while the queue counted only their own bytes. Batches that are less than half of their response are now copied (`FetchedRecordsTest.keepsNoReferenceToResponseOfWhichItIsSmallPart`).
 

@@ -216,16 +216,11 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                     return next;
                 }
                 pendingStub = stub;
-                inputs.get(stub.partition()).rewindToOutput();
+                inputs.get(stub.partition()).rewindToRecord(stub);
             }
             RecordStub stub = pendingStub;
             MergeBuffer buffer = inputs.get(stub.partition()).buffer;
             ConsumerRecord<byte[], byte[]> record = buffer.peekRecord(Long.MAX_VALUE);
-            while (record != null && record.offset() < stub.offset()) {
-                // Another replica may still have a record that compaction had removed from the former one.
-                buffer.removeRecord();
-                record = buffer.peekRecord(Long.MAX_VALUE);
-            }
             if (record == null && buffer.getDecodedOffset() <= stub.offset()) {
                 return null;
             }
@@ -323,10 +318,14 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             fillWindow(output);
         }
 
-        void rewindToOutput() {
-            buffer.rewindOffset(outputOffset, generation - 1);
+        /** Retention may have removed the offsets without a record that lie between the output and {@code stub}. */
+        void rewindToRecord(RecordStub stub) {
+            int leaderEpoch = stub.offset() == outputOffset
+                    ? generation - 1
+                    : stub.leaderEpoch().orElse(-1);
+            buffer.rewindOffset(stub.offset(), leaderEpoch);
             partitionQueue.setFetchLimitBytes(0);
-            fetcher.rewindPartition(queue, partition, outputOffset, generation - 1);
+            fetcher.rewindPartition(queue, partition, stub.offset(), leaderEpoch);
         }
 
         /** Empties the queue, whose capacity another partition may need. */

@@ -226,6 +226,42 @@ class AddedPartitionTest extends BrokerFixture {
     }
 
     @Test
+    void fetchesLargeRecordAgainAfterRetentionHasRemovedMarkerBeforeIt() throws Exception {
+        createEmptyTopic(32);
+        try (var aborting = broker.openProducer(topic)) {
+            aborting.beginTransaction();
+            aborting.send(new ProducerRecord<>(topic, 1, "key", "aborted")).get();
+            aborting.abortTransaction();
+            // The next transaction begins only after the marker.
+            aborting.beginTransaction();
+            aborting.send(new ProducerRecord<>(topic, 0, START_MILLIS, "key", "first"))
+                    .get();
+            aborting.commitTransaction();
+        }
+        String largeValue = "v".repeat(600_000);
+        long largeOffset;
+        Map<String, Object> config = Map.of("bootstrap.servers", broker.getAddress(), "compression.type", "gzip");
+        try (var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>(topic, 0, START_MILLIS + 1, "key", "second"))
+                    .get();
+            largeOffset = producer.send(new ProducerRecord<>(topic, 1, START_MILLIS + 2, "key", largeValue))
+                    .get()
+                    .offset();
+        }
+        List<PartitionOffset> starts = source.discoverPartitions();
+        var identifiedTopic =
+                new Fetcher.Topic(cluster.getProperties(), topic, starts.get(0).identity());
+        var alignment = new ManualAlignment(List.of(2, 32));
+        try (var reader = new TestReader(
+                starts, wakeUp -> new MergingReader(identifiedTopic, starts, alignment, 0, 256 << 10, wakeUp))) {
+            reader.readThrough("second");
+            broker.deleteRecords(new TopicPartition(topic, 1), largeOffset);
+
+            assertThat(reader.readThrough(largeValue)).hasSize(3);
+        }
+    }
+
+    @Test
     void dividesBufferAmongOpenReaders() {
         List<PartitionOffset> starts = source.discoverPartitions();
         var identifiedTopic =
