@@ -25,4 +25,5 @@ Both are like an error in the worker that wrote the segment. Reads, and so expor
 `movesEntriesOfMajorityBeforeScrubHasFoundDivergentReplica`, `keepsCorrectReplicaThatWasDownDuringCopyOfDivergentOne`.
 
 **Cost.** A replica that copies a flush now sorts and reads what it replaces, and saves only the writing. Copies had saved 5% to 26% of the storage nodes' CPU time (`run-copies.md`); expect to lose most of that.
-Each snapshot copy and each savepoint reads the whole shard on two nodes, at twice `storage.repair-rate`, even if it copies only a few runs. None of this was measured.
+Each snapshot copy and each savepoint reads the whole shard on two nodes, at twice `storage.repair-rate`, even if it copies only a few runs.
+In one run each with 40 MB in 1,024 shards on four busy cores, a savepoint took 6.1 s instead of 5.4 s on 0.2.0, and the repair of an empty node 7.5 s instead of 5.0 s. Large state was not measured.

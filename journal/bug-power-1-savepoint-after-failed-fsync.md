@@ -15,4 +15,6 @@ Writing the kept parts again in place was rejected without a trial: ext4 logs th
 
 **Test.** `RunFileTest.dependsOnNoPageThatEarlierWriterHasLeft`, and `SavepointEraserTest` for the temporary file. No unit test can tell a direct read from a cached one.
 
+One later run of the original script refused all four repetitions; its message was not kept. That did not recur in 4 runs of the script, nor in 17 failed savepoints with varied free space and evicted pages. The cause is unknown.
+
 **Cost.** A repetition reads its finished files and copies its unfinished ones once; not measured. A file system without direct I/O is still read through the cache.
