@@ -20,6 +20,9 @@ With calls of 200 ms, 29 records or 5.8 s were not rolled back. That fits the 5.
 
 **Cost.** A burst of 4 to 6 s now costs [a rollback](bug-known-16-rollback-of-a-burst.md) instead of that gap, so the case can then miss its requirement of no declined checkpoint.
 
+**Still open.** After the fix, a run at 1,000 payments/s had a gap of 5,041 ms of another kind. No checkpoint took over 1.5 s there. When the worker returned, without a warm-up at that rate, two partitions were first read
+1.8 to 3.3 s after the start of the attempt, and their checkpoint then waited 1.3 s for the slow key. That the reader was late because its JVM was cold is a guess.
+
 ## No defect found
 
 | Case | Measured | Where the time went |
