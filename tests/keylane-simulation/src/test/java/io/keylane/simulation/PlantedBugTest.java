@@ -1,12 +1,17 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Named.named;
 
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +48,21 @@ class PlantedBugTest {
                         "run a chained fragment in arrival order",
                         "P1",
                         new Mutation("engine.chain.FragmentInput", "Collections.sort(keys);", "")),
+                createCase(
+                        "treat a partition as idle before its timeout",
+                        "P4",
+                        new Mutation("engine.source.IdlePartitions", "timeout.toNanos());", "timeout.toNanos() / 8);")),
+                createCase(
+                        "pass an undelayed watermark to a chained operator",
+                        "P[14]",
+                        new Mutation("engine.chain.ChainedTask", "factory.graph().getOutputDelayMillis(index)", "0")),
+                createCase(
+                        "never shrink the cache",
+                        "P5",
+                        new Mutation(
+                                "engine.task.TaskComponents",
+                                "fragment.getIndex(), limits.stateCacheBytes())",
+                                "fragment.getIndex(), 1 << 24)")),
                 createCase(
                         "drop the read floor",
                         "P1",
@@ -86,12 +106,24 @@ class PlantedBugTest {
         try (URLClassLoader loader = mutation.createClassLoader(outputDirectory)) {
             Method runSeed = loader.loadClass(RandomRun.class.getName()).getMethod(methodName, long.class);
 
-            assertThat(LongStream.range(0, MAX_SEED_COUNT)
-                            .parallel()
-                            .mapToObj(seed -> findViolation(runSeed, seed))
-                            .anyMatch(message -> message.matches("(?s)" + messagePattern)))
-                    .as("a seed fails with %s", messagePattern)
-                    .isTrue();
+            List<Callable<String>> runs = LongStream.range(0, MAX_SEED_COUNT)
+                    .<Callable<String>>mapToObj(seed -> () -> {
+                        String message = findViolation(runSeed, seed);
+                        assertThat(message).matches("(?s)" + messagePattern);
+                        return message;
+                    })
+                    .toList();
+            // Unlike a parallel stream, this does not wait for the other running seeds, some of which take many
+            // seconds.
+            ExecutorService executor =
+                    Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+            try {
+                assertThatCode(() -> executor.invokeAny(runs))
+                        .as("a seed fails with %s", messagePattern)
+                        .doesNotThrowAnyException();
+            } finally {
+                executor.shutdownNow();
+            }
         }
     }
 

@@ -34,8 +34,14 @@ public final class RandomRun {
     private static final int STEPS_PER_STORE_RESTART = 12;
     private static final int STEPS_PER_LOG_LOSS = 15;
 
-    /** Tiny budgets allow one record per checkpoint. A longer backlog would only lengthen the run after the faults. */
-    private static final int MAX_BACKLOG_COUNT = 20;
+    /** Runs with the production store check the whole shard after each segment, so a longer backlog would take minutes. */
+    private static final int MAX_STORE_BACKLOG_COUNT = 20;
+
+    /** A stall of a disk can last far longer than all steps. */
+    private static final int MAX_STALL_BACKLOG_COUNT = 100;
+
+    private static final int BURST_RECORD_COUNT = 300;
+    private static final int RUNS_PER_BURST = 16;
 
     private RandomRun() {}
 
@@ -78,7 +84,7 @@ public final class RandomRun {
         }
         TestCluster cluster = new TestCluster(simulation, configuration);
         DiskStalls stalls = new DiskStalls(cluster, stallRandom);
-        cluster.permitOverload();
+
         if (usesProductionStore) {
             cluster.useProductionStore(StoreConfiguration.createRandom(random));
         }
@@ -100,8 +106,12 @@ public final class RandomRun {
             cluster.waitUntil(() -> cluster.getChecker().getCompleted().epoch() > 0, "the job runs");
         }
         int stepCount = usesProductionStore ? STORE_STEP_COUNT : STEP_COUNT;
+        int burstStep = usesProductionStore ? -1 : new SplittableRandom(~seed).nextInt(RUNS_PER_BURST * stepCount);
         for (int step = 0; step < stepCount; step++) {
-            if (cluster.getInput().countUnreadOffsets() < MAX_BACKLOG_COUNT) {
+            if (step == burstStep) {
+                cluster.appendBurst(BURST_RECORD_COUNT);
+            }
+            if (!usesProductionStore || cluster.getInput().countUnreadOffsets() < MAX_STORE_BACKLOG_COUNT) {
                 cluster.appendRecords(random.nextInt(maxRecordCount + 1));
             }
             if (isBounded && step >= stepCount - STEP_COUNT / 2 && endRandom.nextInt(3) == 0) {
@@ -126,7 +136,7 @@ public final class RandomRun {
             }
         }
         while (stalls.hasActiveStall()) {
-            if (!isBounded && cluster.getInput().countUnreadOffsets() < MAX_BACKLOG_COUNT) {
+            if (!isBounded && cluster.getInput().countUnreadOffsets() < MAX_STALL_BACKLOG_COUNT) {
                 cluster.appendRecords(stallRandom.nextInt(maxRecordCount + 1));
             }
             simulation.runFor(Duration.ofMillis(maxStepMillis));
@@ -134,6 +144,7 @@ public final class RandomRun {
         }
         injector.cancelScheduledFaults();
         cluster.waitUntil(() -> !injector.hasActiveFault(), "the faults have ended");
+        cluster.recordEndOfFaults();
         if (isBounded) {
             cluster.finishInput();
         }

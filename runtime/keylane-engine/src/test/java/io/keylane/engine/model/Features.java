@@ -24,16 +24,21 @@ public record Features(
         int timerBatchSize) {
     public static final Features NONE = new Features(0, 0, 0, false, false, 0, null, 1);
 
-    static Features createRandom(RandomGenerator random, boolean allowsChain) {
+    static Features createRandom(RandomGenerator random) {
         return new Features(
                 chooseOne(random, 0.0, 0.3, 0.9),
                 chooseOne(random, 0.0, 0.0, 0.3),
                 chooseOne(random, 0.0, 0.0, 0.2),
                 random.nextBoolean(),
-                random.nextInt(3) == 0 && allowsChain,
+                random.nextInt(3) == 0,
                 chooseOne(random, 0, 0, 0, 20, 200),
                 random.nextInt(3) == 0 ? WindowProgram.createRandom(random) : null,
                 1);
+    }
+
+    /** Returns whether any keyed operator consumes the output of another. */
+    public boolean isChained() {
+        return hasChainedOperator || (window != null && window.hasConsumer());
     }
 
     Features withTimerBatchSize(int batchSize) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -50,6 +51,11 @@ public final class JobModel {
     private final InputLog<InputRecord> input;
     private final long[] offsets;
     private final long[] partitionWatermarks;
+
+    /** The highest watermark that may have passed each partition while that was idle. */
+    private final long[] idleWatermarks;
+
+    private final InputGenerator generator;
     private final Map<OperatorKey, KeyModel> keys = new LinkedHashMap<>();
     private final Map<String, WindowModel> windowsByKey = new TreeMap<>();
     private long[] keyGroupWatermarks;
@@ -57,15 +63,16 @@ public final class JobModel {
     /** No stored entry expires beyond it. */
     private long highestSourceWatermark = Long.MIN_VALUE;
 
-    public JobModel(
-            Program program, InputLog<InputRecord> input, List<SourcePosition> startPositions, int keyGroupCount) {
+    public JobModel(Program program, InputGenerator generator, List<SourcePosition> startPositions, int keyGroupCount) {
         this.program = program;
-        this.input = input;
+        this.generator = generator;
+        this.input = generator.getLog();
         this.offsets = new long[input.getPartitionCount()];
         this.partitionWatermarks = new long[offsets.length];
         this.keyGroupWatermarks = new long[keyGroupCount];
         startPositions.forEach(position -> offsets[position.partition()] = position.offset());
         Arrays.fill(partitionWatermarks, Long.MIN_VALUE);
+        idleWatermarks = partitionWatermarks.clone();
         Arrays.fill(keyGroupWatermarks, Long.MIN_VALUE);
     }
 
@@ -82,20 +89,21 @@ public final class JobModel {
         if (positions.stream().map(SourcePosition::partition).distinct().count() != offsets.length) {
             throw new PromiseViolation(P2, "positions=%s must have partitionCount=%d", positions, offsets.length);
         }
+        positions.forEach(this::raiseHighestSourceWatermark);
         positions.forEach(this::readInput);
-        long inputWatermark = getInputWatermark();
+        long inputWatermark = computeMaxInputWatermark();
         checkOutputs(outputs, inputWatermark);
         List<ShardState> shards = new ArrayList<>();
         for (int keyGroup = 0; keyGroup < keyGroupWatermarks.length; keyGroup++) {
             long watermark = newKeyGroupWatermarks[keyGroup];
-            if (watermark < keyGroupWatermarks[keyGroup] || watermark > inputWatermark) {
+            if (watermark < keyGroupWatermarks[keyGroup] || watermark > delayWatermark(inputWatermark)) {
                 throw new PromiseViolation(
                         P4,
                         "keyGroup=%d has watermark=%d, expected at least %d and at most %d",
                         keyGroup,
                         watermark,
                         keyGroupWatermarks[keyGroup],
-                        inputWatermark);
+                        delayWatermark(inputWatermark));
             }
             shards.add(new ShardState(Math.min(watermark, highestSourceWatermark), new HashMap<>(), new HashSet<>()));
         }
@@ -103,16 +111,15 @@ public final class JobModel {
         keys.forEach((operatorKey, model) -> {
             int keyGroup = getKeyGroup(operatorKey.key());
             ShardState shard = shards.get(keyGroup);
-            model.checkCut(Math.max(
-                    keyGroupWatermarks[keyGroup],
-                    eventTime.getWatermark(operatorKey.operator(), EventTimeState.Kind.EFFECTIVE, keyGroup)));
+            model.checkCut(getOperatorWatermark(eventTime, operatorKey.operator(), keyGroup));
             long expiryWatermark = Math.min(model.getWatermark(), highestSourceWatermark);
             shard.keyWatermarks().put(List.of(operatorKey.operator(), operatorKey.key()), expiryWatermark);
             shard.entries()
                     .addAll(StoredEntry.renumberLists(
                             model.streamEntries().filter(entry -> !entry.isExpired(expiryWatermark))));
         });
-        windowsByKey.forEach((key, model) -> model.checkCut(keyGroupWatermarks[getKeyGroup(key)]));
+        windowsByKey.forEach((key, model) ->
+                model.checkCut(getOperatorWatermark(eventTime, WindowProgram.OPERATOR, getKeyGroup(key))));
         return shards;
     }
 
@@ -126,7 +133,7 @@ public final class JobModel {
         long inputWatermark = getInputWatermark();
         return IntStream.range(0, offsets.length)
                         .allMatch(partition -> offsets[partition] == input.getEndOffset(partition))
-                && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == inputWatermark)
+                && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == delayWatermark(inputWatermark))
                 && keys.values().stream().noneMatch(KeyModel::hasProcessingTimers);
     }
 
@@ -176,14 +183,33 @@ public final class JobModel {
                 .checkOutput(output, inputWatermark, highestSourceWatermark));
     }
 
+    private void raiseHighestSourceWatermark(SourcePosition position) {
+        for (long offset = offsets[position.partition()]; offset < position.offset(); offset++) {
+            input.findRecord(position.partition(), offset)
+                    .ifPresent(record ->
+                            highestSourceWatermark = Math.max(highestSourceWatermark, computeWatermark(record)));
+        }
+    }
+
+    /** The watermark may pass a partition only at an offset at which that has had no record for the idle timeout. */
+    private void raiseIdleWatermark(int partition) {
+        if (hasIdleTimeout()
+                && generator.computeSilenceNanos(partition, offsets[partition])
+                        >= TimeUnit.MILLISECONDS.toNanos(program.features().idleTimeoutMillis())) {
+            idleWatermarks[partition] = highestSourceWatermark;
+        }
+    }
+
     private void readInput(SourcePosition position) {
         int partition = position.partition();
         if (position.offset() < offsets[partition]) {
             throw new PromiseViolation(P2, "%s is before the previous offset=%d", position, offsets[partition]);
         }
         for (; offsets[partition] < position.offset(); offsets[partition]++) {
+            raiseIdleWatermark(partition);
             input.findRecord(partition, offsets[partition]).ifPresent(this::addRecord);
         }
+        raiseIdleWatermark(partition);
         if (position.hasEnded() && input.hasEnded(partition) && offsets[partition] == input.getEndOffset(partition)) {
             partitionWatermarks[partition] = Timer.END_OF_INPUT_MILLIS;
         }
@@ -194,8 +220,7 @@ public final class JobModel {
 
     private void addRecord(InputRecord record) {
         long priorWatermark = partitionWatermarks[record.partition()];
-        // The watermark may pass a partition while that is idle.
-        long maxWatermark = hasIdleTimeout() ? Long.MAX_VALUE : priorWatermark;
+        long maxWatermark = Math.max(priorWatermark, idleWatermarks[record.partition()]);
         if (program.features().window() != null) {
             getWindowModel(WindowProgram.selectKey(record)).addRecord(record, maxWatermark);
         }
@@ -203,9 +228,33 @@ public final class JobModel {
             program.selectKey(operator, record)
                     .ifPresent(key -> getKeyModel(operator, key).addRecord(record, maxWatermark));
         }
-        partitionWatermarks[record.partition()] =
-                Math.max(priorWatermark, record.eventTimeMillis() - program.maxOutOfOrdernessMillis() - 1);
-        highestSourceWatermark = Math.max(highestSourceWatermark, partitionWatermarks[record.partition()]);
+        partitionWatermarks[record.partition()] = Math.max(priorWatermark, computeWatermark(record));
+    }
+
+    private long computeWatermark(InputRecord record) {
+        return record.eventTimeMillis() - program.maxOutOfOrdernessMillis() - 1;
+    }
+
+    private long getOperatorWatermark(EventTimeState eventTime, String operator, int keyGroup) {
+        return Math.max(
+                keyGroupWatermarks[keyGroup],
+                eventTime.getWatermark(operator, EventTimeState.Kind.EFFECTIVE, keyGroup));
+    }
+
+    /** Returns the watermark of the last operators if the first ones are at {@code watermark}. */
+    private long delayWatermark(long watermark) {
+        WindowProgram window = program.features().window();
+        return window == null || watermark == Long.MIN_VALUE || watermark == Timer.END_OF_INPUT_MILLIS
+                ? watermark
+                : watermark - window.computeOutputDelayMillis();
+    }
+
+    /** Returns the highest watermark that the input of the last checkpoint permits. */
+    private long computeMaxInputWatermark() {
+        return IntStream.range(0, offsets.length)
+                .mapToLong(partition -> Math.max(partitionWatermarks[partition], idleWatermarks[partition]))
+                .min()
+                .orElseThrow();
     }
 
     private KeyModel getKeyModel(String operator, String key) {
@@ -219,6 +268,7 @@ public final class JobModel {
         return KeyGroups.getKeyGroup(key.getBytes(UTF_8), keyGroupWatermarks.length);
     }
 
+    /** Returns the watermark that the job must reach if no further record arrives. */
     private long getInputWatermark() {
         LongStream watermarks = Arrays.stream(partitionWatermarks);
         return (hasIdleTimeout() ? watermarks.max() : watermarks.min()).orElseThrow();

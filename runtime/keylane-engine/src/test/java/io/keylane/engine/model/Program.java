@@ -36,29 +36,20 @@ public record Program(
 
     public static Program createRandom(RandomGenerator random) {
         long seed = random.nextLong();
-        List<String> operators = chooseOne(random, List.of(FIRST_OPERATOR), List.of(FIRST_OPERATOR, "second"));
-        int maxOutOfOrdernessMillis = chooseOne(random, 0, 10, 100);
-        int maxOperationCount = chooseOne(random, 1, 3, 6);
-        int mapKeyCount = chooseOne(random, 1, 3, 12);
-        int maxPaddingLength = chooseOne(random, 0, 10, 300);
-        int ttlMillis = chooseOne(random, 1, 40, 500);
-        double timerProbability = chooseOne(random, 0.0, 0.1, 0.3, 0.6);
-        // A chain multiplies the timers of two operators. With the most timers, one run would take minutes.
-        boolean allowsChain = maxOperationCount * timerProbability < 3;
         return new Program(
                 seed,
-                operators,
-                maxOutOfOrdernessMillis,
-                maxOperationCount,
-                mapKeyCount,
-                maxPaddingLength,
-                ttlMillis,
-                timerProbability,
+                chooseOne(random, List.of(FIRST_OPERATOR), List.of(FIRST_OPERATOR, "second")),
+                chooseOne(random, 0, 10, 100),
+                chooseOne(random, 1, 3, 6),
+                chooseOne(random, 1, 3, 12),
+                chooseOne(random, 0, 10, 300),
+                chooseOne(random, 1, 40, 500),
+                chooseOne(random, 0.0, 0.1, 0.3, 0.6),
                 chooseOne(random, 1, 10, 100),
                 chooseOne(random, 20, 200, 2000),
                 chooseOne(random, 0.0, 0.2, 0.5),
                 chooseOne(random, 0.0, 0.0, 0.05),
-                Features.createRandom(new SplittableRandom(seed), allowsChain));
+                Features.createRandom(new SplittableRandom(seed)));
     }
 
     /** Returns a program whose keys have more timers of one time than their queues accept. */

@@ -64,6 +64,10 @@ final class WindowModel {
         }
         Window window = new Window(Long.parseLong(cause.tag()), cause.timeMillis());
         require(window.getMaxTimeMillis() <= inputWatermark, "follows the watermark", output);
+        require(
+                !program.hasConsumer() || output.watermark() < window.getMaxTimeMillis(),
+                "is not late for its consumer",
+                output);
         if (program.windows() instanceof Windows.Sessions sessions) {
             checkSession(window, entries, sessions.gapMillis(), output);
         } else {

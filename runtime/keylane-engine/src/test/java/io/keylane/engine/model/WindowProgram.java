@@ -3,11 +3,15 @@ package io.keylane.engine.model;
 import static io.keylane.engine.model.Choices.chooseOne;
 
 import io.keylane.api.DataStream;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregateFunction;
+import io.keylane.api.state.State;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.WindowedStream;
 import io.keylane.api.window.Windows;
@@ -21,8 +25,10 @@ import java.util.stream.Stream;
  * The window operator of a random job. Each firing lists the records of its window.
  *
  * @param keepsRecords whether it uses a full-contents function; otherwise it reduces or aggregates
+ * @param hasConsumer whether a chained operator receives the results, and reports its watermark with each
  */
-public record WindowProgram(Windows windows, int latenessMillis, boolean keepsRecords, boolean reduces) {
+public record WindowProgram(
+        Windows windows, int latenessMillis, boolean keepsRecords, boolean reduces, boolean hasConsumer) {
     static final String OPERATOR = "window";
     static final String LATE_TAG = "late";
 
@@ -38,6 +44,25 @@ public record WindowProgram(Windows windows, int latenessMillis, boolean keepsRe
 
         String getKey() {
             return selectKey(records.get(0));
+        }
+    }
+
+    /** One result of the window operator. */
+    public record Firing(long startMillis, long endMillis, Records value) {
+        Observation describeFiring(long watermark) {
+            return describeRecords(new Timer(endMillis, Long.toString(startMillis)), value, watermark);
+        }
+    }
+
+    private static final class FiringConsumer implements KeyedFunction<String, Firing, Observation> {
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<Observation> processRecord(String key, Firing firing, StateReader reader) {
+            return context -> context.emit(firing.describeFiring(context.getWatermark()));
         }
     }
 
@@ -69,7 +94,17 @@ public record WindowProgram(Windows windows, int latenessMillis, boolean keepsRe
                 ? new Windows.Sessions(chooseOne(random, 1, 8, 60))
                 : new Windows.Sliding(
                         sizeMillis, chooseOne(random, sizeMillis, sizeMillis / 3 + 1), chooseOne(random, 0, 7));
-        return new WindowProgram(windows, chooseOne(random, 0, 0, 1, 50), random.nextBoolean(), random.nextBoolean());
+        return new WindowProgram(
+                windows,
+                chooseOne(random, 0, 0, 1, 50),
+                random.nextBoolean(),
+                random.nextBoolean(),
+                random.nextBoolean());
+    }
+
+    /** Returns by how much the watermark of chained operators trails that of the window. */
+    long computeOutputDelayMillis() {
+        return hasConsumer ? latenessMillis + (windows instanceof Windows.Sessions ? 1L : 0L) : 0;
     }
 
     static String selectKey(InputRecord record) {
@@ -96,20 +131,25 @@ public record WindowProgram(Windows windows, int latenessMillis, boolean keepsRe
                     ? windowed.reduce(OPERATOR, Records::concatenate)
                     : windowed.aggregate(OPERATOR, new Concatenation(), SERIALIZER);
         }
-        return results.map(result -> describeRecords(
-                        new Timer(
-                                result.window().endMillis(),
-                                Long.toString(result.window().startMillis())),
-                        result.value()))
-                .union(results.getSideOutput(LATE_RECORDS).map(late -> describeRecords(new Timer(0, LATE_TAG), late)));
+        DataStream<Firing> firings = results.map(result ->
+                new Firing(result.window().startMillis(), result.window().endMillis(), result.value()));
+        DataStream<Observation> observations = hasConsumer
+                ? firings.keyBy(
+                                firing -> firing.value().getKey(),
+                                Serializers.STRING,
+                                Serializers.forRecord(Firing.class))
+                        .process("window-consumer", new FiringConsumer())
+                : firings.map(firing -> firing.describeFiring(0));
+        return observations.union(
+                results.getSideOutput(LATE_RECORDS).map(late -> describeRecords(new Timer(0, LATE_TAG), late, 0)));
     }
 
     static String formatRecord(InputRecord record) {
         return record.partition() + "/" + record.offset();
     }
 
-    private static Observation describeRecords(Timer cause, Records value) {
+    private static Observation describeRecords(Timer cause, Records value, long watermark) {
         String text = value.records().stream().map(WindowProgram::formatRecord).collect(Collectors.joining(" "));
-        return new Observation(OPERATOR, value.getKey(), cause, 0, text);
+        return new Observation(OPERATOR, value.getKey(), cause, watermark, text);
     }
 }

@@ -63,9 +63,14 @@ class TaskPropertyTest {
                 ? Program.createRandom(random).withTimerBatches(TIMER_BATCH_SIZE)
                 : Program.createRandom(random);
         InputLog<InputRecord> input = new InputLog<>(chooseOne(random, 1, 2, 4));
-        InputGenerator generator = new InputGenerator(input, random);
-        ProgramJob job =
-                new ProgramJob(program, input, EncodingSink.NO_DESTINATION, () -> {}, new SimulatedService(simulation));
+        InputGenerator generator = new InputGenerator(input, random, simulation::getNanos);
+        AtomicLong progressNanos = new AtomicLong();
+        ProgramJob job = new ProgramJob(
+                program,
+                input,
+                EncodingSink.NO_DESTINATION,
+                () -> progressNanos.set(simulation.getNanos()),
+                new SimulatedService(simulation));
         int keyGroupCount = chooseOne(random, 1, 4, 9);
         int maxTaskCount = Math.min(keyGroupCount, MAX_TASK_COUNT);
         TaskCluster cluster = new TaskCluster(
@@ -74,10 +79,10 @@ class TaskPropertyTest {
                 keyGroupCount,
                 RandomLimits.createLimits(random),
                 TaskTiming.createRandom(random));
-        JobModel model = new JobModel(program, input, cluster.getPositions(), keyGroupCount);
+        JobModel model = new JobModel(program, generator, cluster.getPositions(), keyGroupCount);
         AtomicReference<List<Object>> lastContents = new AtomicReference<>();
-        AtomicLong progressNanos = new AtomicLong();
-        restartAfterOverload(cluster, program.features().hasChainedOperator());
+
+        restartAfterOverload(cluster, program.features().isChained());
         cluster.setCheckpointListener(checkpoint -> {
             boolean hasOutput = checkpoint.outboxes().stream().anyMatch(outbox -> outbox.length > 0);
             if (hasOutput) {

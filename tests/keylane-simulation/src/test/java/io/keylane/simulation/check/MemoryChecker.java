@@ -8,6 +8,8 @@ import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.SourcePosition;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 
 /**
@@ -20,7 +22,33 @@ public final class MemoryChecker {
     private static final int MAX_RECORDS_PER_POLL = 128;
     private static final int EPOCH_BUDGET_COUNT = 5;
 
+    /** The pages, timers and collections that admitted work pins, and those of which each shard keeps a minimum. */
+    private static final int MAX_CACHE_OVERDRAFT_BYTES = 64 << 10;
+
     private MemoryChecker() {}
+
+    /** Bounds the cache and the pending records and timers of each task in {@code meters}. */
+    public static void checkTasks(MeterRegistry meters, TaskLimits limits) {
+        checkGauges(
+                meters,
+                "keylane.task.cache.bytes",
+                limits.stateCacheBytes()
+                        + MAX_CACHE_OVERDRAFT_BYTES
+                        + Math.min(limits.pendingRecordBytes(), limits.epochBytes()));
+        checkGauges(
+                meters,
+                "keylane.task.records.pending",
+                limits.pendingRecordBytes() / PendingBytes.RECORD_OVERHEAD_BYTES + MAX_RECORDS_PER_POLL);
+    }
+
+    private static void checkGauges(MeterRegistry meters, String name, long maxValue) {
+        for (Gauge gauge : meters.find(name).gauges()) {
+            if (gauge.value() > maxValue) {
+                throw new PromiseViolation(
+                        P5, "%s is %.0f; the budgets allow %d", gauge.getId(), gauge.value(), maxValue);
+            }
+        }
+    }
 
     public static void checkReadAhead(
             InputLog<?> input,

@@ -2,21 +2,17 @@ package io.keylane.simulation.check;
 
 import static io.keylane.engine.model.PromiseViolation.Promise.P2;
 import static io.keylane.engine.model.PromiseViolation.Promise.P3;
-import static io.keylane.engine.model.PromiseViolation.Promise.P5;
 
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
-import io.keylane.engine.flow.OverloadException;
-import io.keylane.engine.model.InputLog;
-import io.keylane.engine.model.InputRecord;
+import io.keylane.engine.model.InputGenerator;
 import io.keylane.engine.model.JobModel;
 import io.keylane.engine.model.Observation;
 import io.keylane.engine.model.Program;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNetwork;
@@ -25,7 +21,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +32,9 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     /** Marks the exceptions that may restart the job. */
     public static final String INJECTED_FAULT_MARKER = "InjectedFault";
 
-    private final BooleanSupplier acceptsOverload;
+    private final RestartChecker restarts = new RestartChecker();
     private final Program program;
-    private final InputLog<InputRecord> input;
+    private final InputGenerator input;
     private final StagingObserver staging = new StagingObserver();
     private final OutputChecker outputs = new OutputChecker();
     private final List<CheckpointId> committedEpochs = new ArrayList<>(List.of(CheckpointId.INITIAL));
@@ -52,8 +47,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     private @Nullable JobRecord job;
     private @Nullable JobModel model;
 
-    public PromiseChecker(Program program, InputLog<InputRecord> input, BooleanSupplier acceptsOverload) {
-        this.acceptsOverload = acceptsOverload;
+    public PromiseChecker(Program program, InputGenerator input) {
         this.program = program;
         this.input = input;
     }
@@ -77,8 +71,9 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         if (job != null && job.jobId() != revision.jobId()) {
             continueAfterRestore(revision.getCompleted());
         }
+        restarts.checkRevision(revision);
         job = revision;
-        checkLifecycle(revision.lifecycle());
+
         if (model == null && !revision.attempt().workers().isEmpty()) {
             model = new JobModel(
                     program,
@@ -137,6 +132,10 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         return committedEpochs.get(committedEpochs.size() - 1);
     }
 
+    public RestartChecker getRestarts() {
+        return restarts;
+    }
+
     public StagingObserver getStaging() {
         return staging;
     }
@@ -192,18 +191,5 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                 model.checkCheckpoint(
                         point.positions(), point.keyGroupWatermarks(), point.getEventTime(), observations));
         outputs.addCommittedOutputs(observations);
-    }
-
-    /** Any other restart would hide an exception from a bug. */
-    private boolean isExpectedRestart(String message) {
-        return message.contains(INJECTED_FAULT_MARKER)
-                || (acceptsOverload.getAsBoolean() && message.contains(OverloadException.class.getName()));
-    }
-
-    private void checkLifecycle(Lifecycle lifecycle) {
-        Failure failure = lifecycle.failure();
-        if (failure != null && (failure.isFatal() || !isExpectedRestart(failure.message()))) {
-            throw new PromiseViolation(P5, "The job is %s: %s", lifecycle.phase(), failure);
-        }
     }
 }

@@ -34,9 +34,10 @@ public final class CheckedJob {
         this.cluster = cluster;
         this.name = name;
         this.input = new InputLog<>(cluster.getConfiguration().partitionCount());
-        this.generator = new InputGenerator(input, cluster.getSimulation().createRandom());
+        this.generator =
+                new InputGenerator(input, cluster.getSimulation().createRandom(), cluster.getSimulation()::getNanos);
         this.destination = destination;
-        this.checker = new PromiseChecker(cluster.getConfiguration().program(), input, cluster::acceptsOverload);
+        this.checker = new PromiseChecker(cluster.getConfiguration().program(), generator);
         cluster.getLog().addCommitObserver(command -> {
             if (command.jobName().equals(name)
                     || (command.change() instanceof Change.FinishImport

@@ -46,7 +46,7 @@ public final class TestCluster {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-    private static final int MAX_SECOND_BACKLOG_COUNT = 20;
+    private static final int POLLS_PER_MEMORY_CHECK = 5;
 
     private final SimulatedCluster simulation;
     private final ClusterConfiguration configuration;
@@ -60,7 +60,6 @@ public final class TestCluster {
     private boolean failsNextCallback;
     private int exportCount;
     private @Nullable StoreConfiguration storeConfiguration;
-    private boolean acceptsOverload;
 
     /** Creates the hosts without starting them. */
     public TestCluster(SimulatedCluster simulation, ClusterConfiguration configuration) {
@@ -140,11 +139,7 @@ public final class TestCluster {
     }
 
     public void appendRecords(int recordCount) {
-        mainJob.generator.appendRecords(recordCount);
-        jobs.stream()
-                .skip(1)
-                .filter(job -> job.input.countUnreadOffsets() < MAX_SECOND_BACKLOG_COUNT)
-                .forEach(job -> job.generator.appendRecords(recordCount));
+        jobs.forEach(job -> job.generator.appendRecords(recordCount));
     }
 
     /** Makes the next callback of any task throw an {@link Error}. */
@@ -201,6 +196,8 @@ public final class TestCluster {
     }
 
     public void checkMemory() {
+        workers.forEach(worker -> MemoryChecker.checkTasks(
+                worker.getMeters(), configuration.worker().taskLimits()));
         if (getChecker().findJob() != null) {
             MemoryChecker.checkReadAhead(
                     mainJob.input,
@@ -215,6 +212,7 @@ public final class TestCluster {
     public void waitUntil(BooleanSupplier condition, String description) {
         long progress = -1;
         long progressNanos = 0;
+        int pollCount = 0;
         while (!condition.getAsBoolean()) {
             long progressCount = jobs.stream()
                     .mapToLong(job -> job.getChecker().getProgressCount())
@@ -233,6 +231,9 @@ public final class TestCluster {
                         findLeader().map(CoordinatorHost::getStatus).orElse(null));
             }
             simulation.runFor(POLL_INTERVAL);
+            if (pollCount++ % POLLS_PER_MEMORY_CHECK == 0) {
+                checkMemory();
+            }
         }
     }
 
@@ -280,13 +281,16 @@ public final class TestCluster {
         return mainJob.destination;
     }
 
-    /** Lets flow control restart the jobs, as it may under a random program with random budgets. */
-    public void permitOverload() {
-        acceptsOverload = true;
+    /** Appends so many records at once that flow control may roll each job back once. */
+    public void appendBurst(int recordCount) {
+        jobs.forEach(job -> job.getChecker().getRestarts().recordBurst());
+        appendRecords(recordCount);
     }
 
-    boolean acceptsOverload() {
-        return acceptsOverload;
+    /** Starts to bound the further attempts of each job. */
+    public void recordEndOfFaults() {
+        boolean isBalancingEnabled = configuration.coordinator().balancing().periodCount() > 0;
+        jobs.forEach(job -> job.getChecker().getRestarts().recordEndOfFaults(isBalancingEnabled));
     }
 
     public PromiseChecker getChecker() {

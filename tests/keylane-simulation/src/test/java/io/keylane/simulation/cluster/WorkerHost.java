@@ -6,6 +6,7 @@ import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import io.keylane.protocol.testing.SimulatedNode;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class WorkerHost extends Host {
     private final CheckedJob job;
     private @Nullable Worker worker;
     private boolean isDestinationReachable = true;
+    private MeterRegistry meters = new SimpleMeterRegistry();
 
     WorkerHost(TestCluster cluster, CheckedJob job, String name) {
         super(cluster.getSimulation(), name);
@@ -29,6 +31,7 @@ public final class WorkerHost extends Host {
 
     @Override
     void startProcess(SimulatedNode node) {
+        meters = new SimpleMeterRegistry();
         ClusterConfiguration configuration = cluster.getConfiguration();
         worker = new Worker(
                 node,
@@ -40,7 +43,7 @@ public final class WorkerHost extends Host {
                                 configuration.tasksPerWorker())
                         .withName(job.name),
                 configuration.worker(),
-                new SimpleMeterRegistry(),
+                meters,
                 this::handleRefusal);
         node.getMainLoop().execute(worker::start);
     }
@@ -48,6 +51,10 @@ public final class WorkerHost extends Host {
     @Override
     boolean canStart() {
         return !job.isSuspended;
+    }
+
+    MeterRegistry getMeters() {
+        return meters;
     }
 
     public void setDestinationReachable(boolean isReachable) {

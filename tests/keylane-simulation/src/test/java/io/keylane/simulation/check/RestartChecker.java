@@ -1,0 +1,71 @@
+package io.keylane.simulation.check;
+
+import static io.keylane.engine.model.PromiseViolation.Promise.P5;
+
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.engine.flow.OverloadException;
+import io.keylane.engine.model.PromiseViolation;
+import io.keylane.protocol.Failure;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the causes and the number of a job's restarts. A restart would otherwise hide an exception from a bug. */
+public final class RestartChecker {
+    /** Each worker may still join, and the last fault may still be detected. */
+    private static final int MAX_ATTEMPT_COUNT_AFTER_FAULTS = 5;
+
+    private final Set<Integer> overloadedAttempts = new HashSet<>();
+    private @Nullable JobRecord previous;
+    private int burstCount;
+    private boolean haveFaultsEnded;
+    private boolean mayRebalance;
+    private int attemptCountAfterFaults;
+
+    /** Permits one further rollback by flow control. */
+    public void recordBurst() {
+        burstCount++;
+    }
+
+    /** From now on, only rebalancing may keep starting attempts, and each must have completed a checkpoint. */
+    public void recordEndOfFaults(boolean isBalancingEnabled) {
+        haveFaultsEnded = true;
+        mayRebalance = isBalancingEnabled;
+    }
+
+    void checkRevision(JobRecord revision) {
+        checkFailure(revision);
+        if (haveFaultsEnded
+                && previous != null
+                && revision.attempt().number() != previous.attempt().number()
+                && !(mayRebalance && previous.lifecycle().isActive() && previous.hasAttemptCompletedCheckpoint())
+                && ++attemptCountAfterFaults > MAX_ATTEMPT_COUNT_AFTER_FAULTS) {
+            throw new PromiseViolation(
+                    P5,
+                    "attemptCount=%d after the last fault, expected at most %d: %s",
+                    attemptCountAfterFaults,
+                    MAX_ATTEMPT_COUNT_AFTER_FAULTS,
+                    revision.lifecycle().failure());
+        }
+        previous = revision;
+    }
+
+    private void checkFailure(JobRecord revision) {
+        Lifecycle lifecycle = revision.lifecycle();
+        Failure failure = lifecycle.failure();
+        if (failure == null) {
+            return;
+        }
+        boolean isOverload = failure.message().contains(OverloadException.class.getName());
+        if (isOverload && lifecycle.phase() == Lifecycle.Phase.BACKING_OFF) {
+            overloadedAttempts.add(revision.attempt().number());
+        }
+        boolean isExpected = isOverload
+                ? burstCount > 0 && overloadedAttempts.size() <= burstCount
+                : failure.message().contains(PromiseChecker.INJECTED_FAULT_MARKER);
+        if (failure.isFatal() || !isExpected) {
+            throw new PromiseViolation(P5, "The job is %s: %s", lifecycle.phase(), failure);
+        }
+    }
+}
