@@ -6,3 +6,5 @@ Found by a model's reading of the code, in an independent test of the operator's
 
 **Why it stays.** The nodes send the same reports if that job was deleted and if all its replicas are on nodes that are down, and without the record the set of nodes is unknown.
 In the second case, a start on empty state would repeat the job's output. So only the operator can decide: `cluster delete-job` for the new name, which the runbook describes, lets it start.
+
+**Test.** `LostJobScenarioTest.failsToForgetDeletedJobAfterLossWithoutClusterBackup` is expected to fail.

@@ -6,4 +6,4 @@ Found by a model's independent test of the status commands.
 
 **Fix.** After the stops, it exits with 1 and names the jobs whose workers are all dead, unless those jobs have stopped, failed or finished.
 
-**Test.** Only the tester's script; no automated test covers it yet. **Cost.** One more request in that case.
+**Test.** The end of `ResizeIT`. **Cost.** One more request in that case.

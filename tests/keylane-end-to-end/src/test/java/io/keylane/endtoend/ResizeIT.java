@@ -57,6 +57,22 @@ class ResizeIT extends FraudClusterFixture {
         assertThat(getShardCounts()).endsWith(64, 64, 64);
         assertThat(getStatus().path("job").asText()).isEqualTo("fraud");
         assertThat(stopCluster().output()).contains("stopped at checkpoint");
+
+        startCluster(workload, "--workers", "1").requireSuccess();
+        runClusterCommand(
+                        "add-job",
+                        "--job",
+                        "fraud",
+                        "--name",
+                        "third",
+                        "--workers",
+                        1,
+                        "--",
+                        checker.getJobArguments(createTopics("smoke", "--seed", "8")))
+                .requireSuccess();
+        cluster.killNode("worker-1");
+        runClusterCommand("stop").requireFailure("without a last checkpoint", "third");
+        requireNoProcesses();
     }
 
     private Keylane.Result runClusterCommand(String name, Object... arguments) {

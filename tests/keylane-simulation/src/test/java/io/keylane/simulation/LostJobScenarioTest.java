@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.JobState;
@@ -243,6 +244,24 @@ final class LostJobScenarioTest {
         runFor(3);
 
         assertThat(cluster.getLeader().listSavepoints("custom")).containsExactly(location);
+    }
+
+    /** Expected to fail: without the cluster's record, a deleted id equals that of a job whose nodes are all down. */
+    @Test
+    void failsToForgetDeletedJobAfterLossWithoutClusterBackup() {
+        startWorkerAndCommit();
+        replaceJob(cluster.getJobRecord());
+        appendRecords();
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        deleteBackups("coordinator-backup-0");
+
+        cluster.startCoordinators();
+        appendRecords();
+
+        assertThat(cluster.getJobRecord().jobId()).isEqualTo(2);
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() ->
+                        assertThat(cluster.getClusterState().findLostJob("new")).isNull());
     }
 
     @Test

@@ -14,6 +14,8 @@ public final class LogLoss {
     /** The time by which a holder of the backup must outlive the commits. */
     private static final Duration BACKUP_TIME = Duration.ofSeconds(1);
 
+    private static final Duration MAX_START_DELAY = Duration.ofSeconds(3);
+
     private LogLoss() {}
 
     /** Requires that no other fault is active. Returns when the jobs are restored from their backups. */
@@ -35,10 +37,8 @@ public final class LogLoss {
         cluster.getHosts().stream().filter(host -> random.nextInt(4) == 0).forEach(Host::losePower);
         // The nodes start in any order, so the new leader may hear from a worker before any backup.
         cluster.getHosts().stream().filter(host -> !host.isRunning()).forEach(host -> cluster.getSimulation()
-                .schedule(random.nextLong(3_000_000_000L), host::start));
-        cluster.waitUntil(
-                () -> cluster.getJobs().stream().noneMatch(CheckedJob::isRestoring)
-                        && cluster.getHosts().stream().allMatch(Host::isRunning),
-                "the jobs are restored");
+                .schedule(random.nextLong(MAX_START_DELAY.toNanos()), host::start));
+        cluster.getSimulation().runFor(MAX_START_DELAY);
+        cluster.waitUntil(() -> cluster.getJobs().stream().noneMatch(CheckedJob::isRestoring), "the jobs are restored");
     }
 }
