@@ -9,4 +9,4 @@ Adding `EOFException` to the list was rejected, since HTTP clients throw it for 
 
 **Test.** `ParseErrorAttributionTest`, with the real parsers on foreign and random bytes.
 
-**Cost.** A codec that runs one of these parsers directly on a socket gets the same exception from a closed connection, and must wrap it in a `ConnectorUnavailableException`.
+**Cost.** A decoder that runs one of these parsers directly on a socket gets the same exception from a closed connection, and must wrap it in a `ConnectorUnavailableException`.

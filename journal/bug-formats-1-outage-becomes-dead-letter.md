@@ -21,9 +21,9 @@ records with their own exceptions. Decoding an earlier record again as a control
 | A cause that describes no invalid data | `catch (Exception e) { throw new IllegalArgumentException(e); }` around a client with its own exception class |
 | A frame of an HTTP or registry client | A parse error for a proxy's error page |
 | A suppressed outage | A failed fallback after a refused connection |
-| The message of a general class, or of a JSON deserializer's own exception | "The registry answered with status 503" |
+| An `EOFException` while a value is written | [values-1](bug-values-1-closed-connection.md) |
 
-The messages are a list of phrases (`ServiceEvidence`). A false match costs restarts and no record, and `MalformedBytesException` overrides it.
+A list of phrases in messages was a further sign, and was [removed](bug-values-2-value-resembles-outage.md).
 
 **Remains, with proof.** Codec A asks a registry that is down, and throws `new IllegalArgumentException("Unknown schema id")`. Codec B has a fixed table, and throws the same for a record whose id is wrong.
 Class, message, causes and frames are equal. A's record must be kept, and B's must become a dead letter, as release 0.2.0 documents. Retries cannot separate them either: for any number of retries,
@@ -36,4 +36,4 @@ but the attempt after the restart has no control record.
 
 **Cost.** A record for which a codec throws a class of its own, also as a cause, or whose call always fails, now restarts the job until the code changes or the record is skipped.
 
-**Expected failure.** `RecordOutcomeTest.keepsRecordIfCodecReportsOutageAsInvalidRecord`.
+**Expected failures.** `RecordOutcomeTest.keepsRecordIfCodecReportsOutageAsInvalidRecord` and `FailureAttributionTest.keepsRecordIfOnlyTheMessageDescribesAnOutage`.

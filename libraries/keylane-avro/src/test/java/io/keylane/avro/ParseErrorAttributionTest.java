@@ -19,6 +19,7 @@ import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.DecoderFactory;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -65,5 +66,19 @@ class ParseErrorAttributionTest {
                 .filteredOn(exception -> exception != null)
                 .isNotEmpty()
                 .allMatch(exception -> FailureAttribution.isInvalidData(new IOException(exception)));
+    }
+
+    @Test
+    void attributesEachTruncationOfAnAvroCollectionToRecord() {
+        Schema schema = SchemaBuilder.array().items().map().values().stringType();
+        // [{"a": "b", "c": "d"}, {}]
+        byte[] bytes = HexFormat.of().parseHex("04040261026202630264000000");
+
+        for (int length = 0; length < bytes.length; length++) {
+            var decoder = DecoderFactory.get().binaryDecoder(bytes, 0, length, null);
+            Exception exception = catchException(() -> new GenericDatumReader<>(schema).read(null, decoder));
+
+            assertThat(exception).matches(FailureAttribution::isInvalidData, "is invalid data at length=" + length);
+        }
     }
 }

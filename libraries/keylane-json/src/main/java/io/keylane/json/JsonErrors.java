@@ -49,15 +49,11 @@ final class JsonErrors {
                 exception instanceof IOException ioError ? describeError(ioError) : describeUnknownError(exception));
     }
 
-    /** The messages of Jackson and the JDK quote the input, which may itself describe an outage. */
     private static boolean isOutageOfApplication(Exception exception) {
         return Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSE_COUNT)
                 .filter(cause ->
                         !(cause instanceof JsonProcessingException || cause instanceof MalformedBytesException))
-                .filter(cause -> Arrays.stream(cause.getStackTrace()).limit(1).noneMatch(frame -> LIBRARY_CLASS
-                        .matcher(frame.getClassName())
-                        .matches()))
                 .anyMatch(FailureAttribution::suggestsOutage);
     }
 

@@ -35,7 +35,8 @@ class JsonErrorsTest {
                 case 'p' -> throw new JsonParseException(parser, "Illegal " + text);
                 case 'm' -> throw new MalformedBytesException(text);
                 case 'o' -> throw new ConnectException(text);
-                case 'r' -> throw new IllegalArgumentException("The registry is unavailable");
+                case 'r' -> throw new IllegalArgumentException(new ConnectException());
+                case 'S' -> throw new IllegalArgumentException("Unknown account: " + text);
                 default -> new Account(Long.parseLong(text));
             };
         }
@@ -109,9 +110,10 @@ class JsonErrorsTest {
                 .isInstanceOf(UnattributedException.class);
     }
 
-    @Test
-    void ignoresOutageThatOnlyTheInputDescribes() {
-        assertThatThrownBy(() -> JsonFormat.forClass(Account.class).fromBytes("\"HTTP 503\"".getBytes(UTF_8)))
+    @ParameterizedTest
+    @ValueSource(strings = {"\"HTTP 503\"", "\"Service unavailable\""})
+    void ignoresOutageThatOnlyTheInputDescribes(String json) {
+        assertThatThrownBy(() -> JsonFormat.forClass(Account.class).fromBytes(json.getBytes(UTF_8)))
                 .isInstanceOf(MalformedBytesException.class);
     }
 }

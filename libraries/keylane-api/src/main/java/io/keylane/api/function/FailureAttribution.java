@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  *
  * <p>A function must not block, so its exception is due to its record unless the causes show an outage. A codec (a
  * decoder, serializer or sink encoder) may call a schema registry, whose client may throw any class. Its exception is
- * due to the record only if its class describes invalid data, and nothing in it points to a service.
+ * due to the record only if its class describes invalid data, and no cause or stack frame points to a service. A
+ * message is no evidence of an outage, since it may quote the record.
  */
 public final class FailureAttribution {
     private static final int MAX_CAUSE_COUNT = 32;
@@ -55,7 +56,7 @@ public final class FailureAttribution {
     /** These classes report invalid or truncated bytes as an {@link IOException} of no particular class. */
     private static final Pattern PARSER_CLASS =
             Pattern.compile("(com\\.fasterxml\\.jackson|com\\.google\\.(gson|protobuf)"
-                    + "|org\\.apache\\.avro\\.(io|file|message)|java\\.util\\.zip)\\..*"
+                    + "|org\\.apache\\.avro(?!\\.ipc\\.)|java\\.util\\.zip)\\..*"
                     + "|java\\.io\\.(Data|Object)InputStream.*|java\\.util\\.Base64.*");
 
     /** Avro refuses an impossible length in this class, with an {@link UnsupportedOperationException}. */
@@ -76,6 +77,7 @@ public final class FailureAttribution {
             "java.io.CharConversionException",
             "java.io.ObjectStreamException",
             "java.io.UTFDataFormatException",
+            "java.net.MalformedURLException",
             "java.net.URISyntaxException",
             "java.nio.BufferOverflowException",
             "java.nio.BufferUnderflowException",
@@ -124,7 +126,7 @@ public final class FailureAttribution {
                 .filter(cause -> !WRAPPER_CLASSES.contains(cause.getClass().getName()))
                 .findFirst()
                 .orElse(causes.get(causes.size() - 1));
-        if (causes.stream().anyMatch(ServiceEvidence::isFromClient) || hasSuppressedOutage(causes)) {
+        if (causes.stream().anyMatch(FailureAttribution::suggestsOutage)) {
             return false;
         } else if (isInstance(decisiveCause, INVALID_DATA_CLASSES)
                 || isParseError(decisiveCause)
@@ -134,13 +136,12 @@ public final class FailureAttribution {
         // A closed connection also gives an EOFException, so the codec must have attributed it to its input.
         boolean isTruncatedInput = decisiveCause instanceof EOFException
                 && causes.stream().anyMatch(IllegalArgumentException.class::isInstance);
-        return (isTruncatedInput || isInstance(decisiveCause, GENERAL_DATA_CLASSES))
-                && causes.stream().noneMatch(ServiceEvidence::describesOutage);
+        return isTruncatedInput || isInstance(decisiveCause, GENERAL_DATA_CLASSES);
     }
 
-    /** Returns whether the origin or the message of {@code exception} itself suggests that a service has failed. */
+    /** Returns whether {@code exception} itself was thrown in the client of a service, or has suppressed an outage. */
     public static boolean suggestsOutage(Throwable exception) {
-        return ServiceEvidence.isFromClient(exception) || ServiceEvidence.describesOutage(exception);
+        return ServiceEvidence.isFromClient(exception) || hasSuppressedOutage(List.of(exception));
     }
 
     private static boolean hasSuppressedOutage(List<Throwable> causes) {
@@ -157,6 +158,18 @@ public final class FailureAttribution {
         return exception instanceof RuntimeException unchecked
                 ? unchecked
                 : new IllegalArgumentException(exception.getClass().getName(), exception);
+    }
+
+    /**
+     * Like {@link #attributeCodecFailure}, for a codec that was writing a value. Its input is no stream, so an {@link
+     * EOFException} may be due to a closed connection, whichever parser has thrown it.
+     */
+    public static RuntimeException attributeEncoderFailure(Exception exception) {
+        boolean isEndOfStream = listCauses(exception).stream()
+                .takeWhile(
+                        cause -> !(cause instanceof MalformedBytesException || cause instanceof UnattributedException))
+                .anyMatch(EOFException.class::isInstance);
+        return isEndOfStream ? new UnattributedException(exception) : attributeCodecFailure(exception);
     }
 
     private static boolean isParseError(Throwable exception) {

@@ -11,7 +11,7 @@ public final class Codecs {
         try {
             serializer.write(value, writer);
         } catch (Exception exception) {
-            throw FailureAttribution.attributeCodecFailure(exception);
+            throw FailureAttribution.attributeEncoderFailure(exception);
         }
     }
 

@@ -1,13 +1,19 @@
 package io.keylane.api.function;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchException;
 
 import io.keylane.api.serialization.MalformedBytesException;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.MalformedURLException;
 import java.text.ParseException;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,9 +33,6 @@ class FailureAttributionTest {
                 new IllegalArgumentException("Cannot decode", new LookupException()),
                 new IllegalArgumentException(new IOException("No schema")),
                 new RuntimeException(new IllegalArgumentException(new IllegalStateException())),
-                new IllegalArgumentException("Cannot fetch schema 7: HTTP 502"),
-                new IllegalArgumentException("java.net.ConnectException: Connection refused"),
-                new NullPointerException("The schema registry is unavailable"),
                 new EOFException(),
                 suppressing,
                 responseError);
@@ -45,6 +48,9 @@ class FailureAttributionTest {
         return Stream.of(
                 new IllegalArgumentException(),
                 new IllegalArgumentException("amount=503 exceeds the limit of the service"),
+                new IllegalArgumentException("status=500 must be between 0 and 99"),
+                new IllegalArgumentException("Unknown reason: Service unavailable"),
+                new IllegalArgumentException(new MalformedURLException("no protocol")),
                 new IllegalArgumentException("The currency is unavailable"),
                 new IllegalArgumentException("Cannot decode", new NumberFormatException()),
                 new IllegalArgumentException(new EOFException()),
@@ -57,5 +63,27 @@ class FailureAttributionTest {
     @MethodSource("listDataErrors")
     void attributesInvalidDataToRecord(Exception exception) {
         assertThat(FailureAttribution.isInvalidData(exception)).isTrue();
+    }
+
+    static Stream<Exception> listOutagesThatOnlyAMessageDescribes() {
+        return Stream.of(
+                new IllegalArgumentException("Cannot fetch schema 7: HTTP 502"),
+                new IllegalArgumentException("java.net.ConnectException: Connection refused"),
+                new NullPointerException("The schema registry is unavailable"));
+    }
+
+    /** Expected to fail: the rejection of an invalid record has the same class, and its message may quote any text. */
+    @ParameterizedTest
+    @MethodSource("listOutagesThatOnlyAMessageDescribes")
+    void keepsRecordIfOnlyTheMessageDescribesAnOutage(Exception exception) {
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> keepsRecordIfServiceMayBeAtFault(exception));
+    }
+
+    /** Expected to fail: a parser throws an equal exception at a closed connection and at the end of a truncated value. */
+    @Test
+    void keepsRecordIfDecoderParsesAClosedConnection() {
+        Exception exception = catchException(() -> new DataInputStream(InputStream.nullInputStream()).readLong());
+
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> keepsRecordIfServiceMayBeAtFault(exception));
     }
 }

@@ -185,7 +185,7 @@ final class Pipeline {
             try {
                 encoder.accept(record, writer);
             } catch (Exception exception) {
-                throw FailureAttribution.attributeCodecFailure(exception);
+                throw FailureAttribution.attributeEncoderFailure(exception);
             }
         });
     }

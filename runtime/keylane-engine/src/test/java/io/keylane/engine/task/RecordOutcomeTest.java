@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.function.AsyncCall;
@@ -23,7 +24,9 @@ import io.keylane.api.window.Windows;
 import io.keylane.engine.model.EncodingSink;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.engine.task.TaskScenario.Event;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -136,9 +139,12 @@ class RecordOutcomeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"key-write", "record-read", "value-write", "sink"})
-    void keepsRecordIfCodecReportsOutageAsIllegalArgument(String step) {
-        assertRecordIsKept(new Fault(step, new IllegalArgumentException("The registry answered with status 503")));
+    @ValueSource(strings = {"key-write", "record-write", "value-write", "map-key-write", "sink"})
+    void keepsRecordIfEncoderReadsAClosedConnection(String step) {
+        IOException endOfStream = catchIOException(() -> new DataInputStream(InputStream.nullInputStream()).readLong());
+
+        assertRecordIsKept(new Fault(step, new UncheckedIOException(endOfStream)));
+        assertRecordIsKept(new Fault(step, new IllegalArgumentException(endOfStream)));
     }
 
     /** Expected to fail: a codec without a service throws an equal exception for a record with an invalid schema id. */
