@@ -6,9 +6,8 @@
 
 **Fix.** `PartialLineOutput` ends each write within a JSON object until the export is complete, so the import refuses what an interrupted command leaves.
 
-A full disk or an interrupted copy can still end a file at a line end. So `ExportLines` marks the last entry with CRLF, and announces that with a space and CRLF after the header. Before it loads anything,
-the import refuses input that has the announcement, but no marked entry in any file. Sorting, splitting, appending and editing keep both marks. A program that rewrites all lines, such as `jq`, removes both, and its output is accepted.
-The marked entry is the greatest line, so that sorted exports of one state remain equal.
+**Failed attempt.** A full disk or an interrupted copy can still end a file at a line end. So the last entry ended with CRLF, a space and CRLF after the header announced that, and the import refused an announcement without a marked entry.
+That [made line tools skip an entry](bug-values-3-export-edit-skips-entry.md) and refused filters that removed it, and was undone.
 
 | Rejected | Fault |
 |---|---|
@@ -17,8 +16,11 @@ The marked entry is the greatest line, so that sorted exports of one state remai
 | A count or a checksum in the header | It refuses each filtered or extended export, and takes a second scan. |
 | A space after each line but the last | It refuses the parts of `split`, and the output of `grep` and `sort`. |
 
-**What remains.** A file that is cut after it was rewritten, or that is one of several parts, has the bytes of a filtered export, which must be accepted. Exports of earlier releases have no marks.
+**What remains, with proof.** An export that is cut after its line n has the same bytes as the output of a filter that removes the entries after line n, whatever marks the export has. The import sees only those bytes, and must accept the filtered export.
+Any mark that refuses the first therefore refuses the second.
 
-**Tests.** `ExportRoundTripTest.refusesExportThatIsTruncatedAtLineEnd`, `acceptsCompleteExportAfterEdits` and `refusesOutputOfExportThatIsInterruptedAroundLineEnd`.
+**Test.** `ExportRoundTripTest.refusesOutputOfExportThatIsInterruptedAroundLineEnd`.
 
-**Cost.** An edit that keeps the header's bytes and removes or rewrites the last entry is refused until the header ends with LF; the error has the command. Each line is copied up to three more times; not measured.
+**Expected failure.** `ExportRoundTripTest.refusesExportThatIsTruncatedAtLineEnd`.
+
+**Cost.** None known.

@@ -210,7 +210,7 @@ public final class ExportFiles implements ImportSource {
         for (Path file : files) {
             try (LineChunks fileChunks = new LineChunks(List.of(file))) {
                 LineChunks.Chunk chunk = fileChunks.readChunk();
-                ExportHeader found = chunk == null ? null : parseFirstLine(chunk, files);
+                ExportHeader found = chunk == null ? null : parseFirstLine(chunk);
                 if (found != null) {
                     return found;
                 }
@@ -221,14 +221,10 @@ public final class ExportFiles implements ImportSource {
                         + " {\"source_offsets\":[{\"source\":\"payments\",\"partition\":0,\"offset\":0}]}");
     }
 
-    private static @Nullable ExportHeader parseFirstLine(LineChunks.Chunk chunk, List<Path> files) throws IOException {
+    private static @Nullable ExportHeader parseFirstLine(LineChunks.Chunk chunk) throws IOException {
         JsonLine line = new JsonLine(chunk.bytes(), chunk.length());
         try {
-            ExportHeader found = line.readNextLine() ? line.findHeader() : null;
-            if (found != null && found.mayMarkLastEntry()) {
-                TruncationCheck.checkFiles(files, chunk, line.getEnd());
-            }
-            return found;
+            return line.readNextLine() ? line.findHeader() : null;
         } catch (IllegalArgumentException exception) {
             throw chunk.describeFailure(line.getStart(), String.valueOf(exception.getMessage()));
         }

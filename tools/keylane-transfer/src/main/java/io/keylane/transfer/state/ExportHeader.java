@@ -3,6 +3,10 @@ package io.keylane.transfer.state;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.JobGraph;
 import io.keylane.api.Limits;
 import io.keylane.api.graph.Operation;
@@ -55,8 +59,6 @@ public record ExportHeader(
 
     /** Up to this version, the JSON of a record followed its Jackson annotations. */
     private static final int LAST_ANNOTATED_VERSION = 2;
-
-    private static final int FIRST_MARKED_VERSION = 3;
 
     /** The next offset to read in one partition. */
     public record Offset(
@@ -125,11 +127,6 @@ public record ExportHeader(
                 pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));
     }
 
-    /** Returns whether the header is that of an export whose release writes {@link ExportLines}. */
-    public boolean mayMarkLastEntry() {
-        return checkpoint != null && Objects.requireNonNullElse(formatVersion, 1) >= FIRST_MARKED_VERSION;
-    }
-
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
     public List<StateFormat> adaptFormats(List<StateFormat> formats) {
         ExportedJsonFormats.checkFormats(Objects.requireNonNullElse(jsonFormats, Map.of()), formats);
@@ -151,15 +148,13 @@ public record ExportHeader(
         ExportHeader header;
         try {
             // A later version may have fields that this one would refuse with another cause.
-            int version = ValueJson.MAPPER
-                    .readTree(json, offset, length)
-                    .path("format_version")
-                    .asInt(1);
+            JsonNode tree = ValueJson.MAPPER.readTree(json, offset, length);
+            int version = tree.path("format_version").asInt(1);
             if (version < 1 || version > FORMAT_VERSION) {
                 throw new IllegalArgumentException(
                         "format_version=%d, but this release reads 1 to %d".formatted(version, FORMAT_VERSION));
             }
-            header = ValueJson.MAPPER.readValue(json, offset, length, ExportHeader.class);
+            header = ValueJson.MAPPER.treeToValue(restoreTimeLimits(tree, ""), ExportHeader.class);
         } catch (IOException exception) {
             String cause =
                     exception instanceof JacksonException jackson ? jackson.getOriginalMessage() : exception.toString();
@@ -181,6 +176,25 @@ public record ExportHeader(
         header.toFormerPartitionCounts();
         header.toPendingOutputEpochs();
         return header;
+    }
+
+    /**
+     * Undoes the rounding of the least and the greatest time by a tool that holds numbers as doubles, such as jq 1.6.
+     * Modifies {@code node}, which is the value of {@code fieldName} or one of its elements.
+     */
+    private static JsonNode restoreTimeLimits(JsonNode node, String fieldName) {
+        if (node instanceof ObjectNode object) {
+            object.properties().forEach(field -> field.setValue(restoreTimeLimits(field.getValue(), field.getKey())));
+        } else if (node instanceof ArrayNode array) {
+            for (int index = 0; index < array.size(); index++) {
+                array.set(index, restoreTimeLimits(array.get(index), fieldName));
+            }
+        } else if ((fieldName.contains("watermark") || fieldName.equals("expiry_limit"))
+                && !node.isLong()
+                && Math.abs(node.doubleValue()) == 0x1p63) {
+            return LongNode.valueOf(node.doubleValue() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
+        }
+        return node;
     }
 
     /** Returns the positions. One without an identity has an empty one. */

@@ -91,11 +91,6 @@ public final class JsonLine {
         return lineStart;
     }
 
-    /** Returns the index after the current line's JSON object. */
-    public int getEnd() {
-        return lineEnd;
-    }
-
     /** Returns the header if the current line is one, otherwise null. */
     public @Nullable ExportHeader findHeader() {
         return hasField(Field.SOURCE_OFFSETS) ? ExportHeader.parseHeader(bytes, lineStart, lineEnd - lineStart) : null;

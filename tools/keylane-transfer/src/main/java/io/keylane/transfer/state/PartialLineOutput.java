@@ -24,7 +24,7 @@ final class PartialLineOutput extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
         int end = offset + length;
-        while (end > offset && "} \r\n".indexOf(bytes[end - 1]) >= 0) {
+        while (end > offset && (bytes[end - 1] == '\n' || bytes[end - 1] == '}')) {
             end--;
         }
         if (end > offset) {

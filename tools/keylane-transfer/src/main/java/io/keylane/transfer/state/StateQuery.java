@@ -36,15 +36,14 @@ final class StateQuery {
 
     /** Writes a header line, then one line per entry. */
     void writeAllEntries(Function<PinnedCheckpoint, List<Long>> pendingOutputFinder) throws IOException {
-        var lines = new ExportLines(
-                generator,
-                ExportHeader.describeCheckpoint(
-                        checkpoint, readEventTime(), formats, pendingOutputFinder.apply(checkpoint)));
-        scanner.scanRanges(
-                ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length),
-                entry -> lines.writeEntry(line ->
-                        EntryRenderer.writeEntry(entry, formats.get(entry.key().stateId()), line)));
-        lines.finishExport();
+        generator.setRootValueSeparator(null);
+        generator.writePOJO(ExportHeader.describeCheckpoint(
+                checkpoint, readEventTime(), formats, pendingOutputFinder.apply(checkpoint)));
+        generator.writeRaw('\n');
+        scanner.scanRanges(ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length), entry -> {
+            writeEntry(entry);
+            generator.writeRaw('\n');
+        });
     }
 
     /** Writes one object with the key's entries. {@code keyText} is a string key itself, and otherwise JSON. */
