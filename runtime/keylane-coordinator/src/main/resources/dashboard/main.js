@@ -131,10 +131,10 @@ function renderNodeTables(status) {
     {
       Node: (node) => node.name,
       Role: (node) => (node.name === status.leader ? "leader" : "follower"),
-      Health: (node) => describeLiveness(node, node.is_disk_stalled ? "stalled disk" : "alive"),
+      Health: (node) => createSentence(describeLiveness(node, node.failure || "alive")),
       "Cut off from": (node) => createSentence(node.unreachable_nodes.join(", ")),
     },
-    (node) => !node.is_alive || node.is_disk_stalled || node.unreachable_nodes.length > 0,
+    (node) => !node.is_alive || node.failure !== "" || node.unreachable_nodes.length > 0,
   );
   renderTable(
     "workers",

@@ -99,6 +99,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         if (state.applyCommand(command) && leader != null) {
             leader.handleCommit(command, bytes);
         }
+        log.recordHistory(state.getIdentity().historyId());
     }
 
     @Override
@@ -110,6 +111,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     public void restoreSnapshot(byte[] snapshot) {
         handleLeadershipLoss();
         state = ClusterState.fromBytes(snapshot);
+        log.recordHistory(state.getIdentity().historyId());
     }
 
     @Override

@@ -102,8 +102,9 @@ public final class CoordinatorRole implements NodeRole {
     }
 
     private static @Nullable String findUnreadyReason(String name, RatisLog log) {
-        if (log.isDiskStalled()) {
-            return "The disk has not synced the coordinator log";
+        String failure = log.describeFailure();
+        if (!failure.isEmpty()) {
+            return "Coordinator '%s' %s".formatted(name, failure);
         } else if (!log.isVerified()) {
             return "Coordinator '%s' has not caught up with both others".formatted(name);
         }

@@ -13,7 +13,7 @@ final class FollowerHealth {
     private static final int TIMEOUT_TICKS = 20;
 
     /** {@code cutTicksByNode} has the tick since which only the leader has reached each node. */
-    private record Follower(long reportTick, boolean isDiskStalled, Map<String, Long> cutTicksByNode) {}
+    private record Follower(long reportTick, String failure, Map<String, Long> cutTicksByNode) {}
 
     private final Map<String, Follower> followers = new HashMap<>();
     private long resetTick;
@@ -31,7 +31,7 @@ final class FollowerHealth {
         leaderNodes.stream()
                 .filter(node -> !reachedNodes.contains(node))
                 .forEach(node -> cutTicksByNode.put(node, previousTicks.getOrDefault(node, tick)));
-        followers.put(name, new Follower(tick, report.isDiskStalled(), cutTicksByNode));
+        followers.put(name, new Follower(tick, report.failure(), cutTicksByNode));
     }
 
     CoordinatorStatus describeFollower(String name, long tick) {
@@ -41,7 +41,7 @@ final class FollowerHealth {
                 name,
                 isAlive && followers.containsKey(name),
                 isAlive && !followers.containsKey(name),
-                isAlive && follower.isDiskStalled(),
+                isAlive ? follower.failure() : "",
                 follower.cutTicksByNode().entrySet().stream()
                         .filter(cut -> isAlive && follower.reportTick() - cut.getValue() > TIMEOUT_TICKS)
                         .map(Map.Entry::getKey)
@@ -49,6 +49,6 @@ final class FollowerHealth {
     }
 
     private Follower getFollower(String name) {
-        return followers.getOrDefault(name, new Follower(resetTick, false, Map.of()));
+        return followers.getOrDefault(name, new Follower(resetTick, "", Map.of()));
     }
 }

@@ -83,8 +83,8 @@ final class LeadershipMonitor {
         if (message instanceof WorkerReport || message instanceof StorageReport) {
             lastMessageTicks.put(senderName, tick);
         } else if (message instanceof FollowerReport report) {
-            // A follower with a stalled disk must not get the leadership.
-            followers.put(senderName, new Follower(report.isDiskStalled() ? 0 : report.reachableNodeCount(), tick));
+            // A follower that has failed must not get the leadership.
+            followers.put(senderName, new Follower(report.failure().isEmpty() ? report.reachableNodeCount() : 0, tick));
             List<String> expectedNodes = listNodesAndFollowers().stream()
                     .filter(name -> !name.equals(senderName))
                     .toList();
@@ -102,7 +102,7 @@ final class LeadershipMonitor {
     List<CoordinatorStatus> listCoordinators() {
         return Stream.concat(
                         Stream.of(
-                                new CoordinatorStatus(environment.getEndpoint().name(), true, false, false, List.of())),
+                                new CoordinatorStatus(environment.getEndpoint().name(), true, false, "", List.of())),
                         log.getPeerNames().stream().map(name -> followerHealth.describeFollower(name, tick)))
                 .sorted(Comparator.comparing(CoordinatorStatus::name))
                 .toList();
@@ -136,7 +136,7 @@ final class LeadershipMonitor {
             confirmedTickCount = 0;
             followerHealth.resetTimeouts(tick);
             retryDelayTicks = tick - retryTick > RETRY_RESET_TICKS ? FIRST_RETRY_TICKS : retryDelayTicks;
-            var report = new FollowerReport(reachableNodeCount, listNodesAndFollowers(), log.isDiskStalled());
+            var report = new FollowerReport(reachableNodeCount, listNodesAndFollowers(), log.describeFailure());
             log.getPeerNames().forEach(name -> environment.getTransport().sendMessage(name, report));
         }
         scheduleTick();

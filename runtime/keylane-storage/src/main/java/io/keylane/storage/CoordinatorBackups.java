@@ -71,6 +71,12 @@ final class CoordinatorBackups {
         return backups.values().stream().map(Backup::position).toList();
     }
 
+    /** Returns the cluster history of this node's data, or 0. The backup of the cluster's record has it as its revision. */
+    long getHistoryId() {
+        Backup backup = backups.get(0);
+        return backup == null ? 0 : backup.position().revision();
+    }
+
     /** Returns why a backup is only in memory, or an empty string. */
     String getFailure() {
         return failures.isEmpty() ? "" : failures.firstEntry().getValue();

@@ -75,6 +75,9 @@ public final class StorageNode implements MessageHandler {
     private @Nullable CoordinatorBackups backups;
     private DiskUsage diskUsage = DiskUsage.UNKNOWN;
     private String storeFailure = "";
+    /** That of the last directive, or null before the first. */
+    private @Nullable Long leaderHistoryId;
+
     private int corruptionCount;
     private boolean isStopped;
     private Consumer<String> refusalHandler = LOGGER::error;
@@ -116,7 +119,9 @@ public final class StorageNode implements MessageHandler {
         if (service == null) {
             return storeFailure.isEmpty() ? "The node is opening its store and logs" : storeFailure;
         }
-        if (!service.hasDirective()) {
+        if (leaderHistoryId != null && !isHistoryConfirmed()) {
+            return "The node's data is from before the cluster was started again on empty directories";
+        } else if (!service.hasDirective()) {
             return "No leading coordinator has named the shards of this node";
         } else if (!reports.hasRecentDirective()) {
             return "The node hears no leading coordinator, so its shards may be stale";
@@ -144,11 +149,13 @@ public final class StorageNode implements MessageHandler {
 
     @Override
     public void handleMessage(String senderName, Message message) {
-        if (message instanceof StorageDirective) {
+        if (message instanceof StorageDirective directive) {
             reports.recordDirective(senderName);
+            leaderHistoryId = directive.historyId();
         }
         if (message instanceof StorageMessage request) {
-            boolean isHandled = service != null && service.tryHandleRequest(senderName, request);
+            boolean isHandled =
+                    service != null && isHistoryConfirmed() && service.tryHandleRequest(senderName, request);
             StorageMessage refusal = isHandled ? null : Refusals.refuseIfRequest(request, Status.UNAVAILABLE);
             if (refusal != null) {
                 environment.getTransport().sendMessage(senderName, refusal);
@@ -158,6 +165,8 @@ public final class StorageNode implements MessageHandler {
                 && !isStopped) {
             var unused = stop();
             refusalHandler.accept("The coordinators refused this storage node: " + refusal.reason());
+        } else if (!isHistoryConfirmed()) {
+            LOGGER.trace("Ignoring a message from '{}': it may concern another cluster history", senderName);
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);
         } else if (service != null && message instanceof ReplicaReport report) {
@@ -178,6 +187,12 @@ public final class StorageNode implements MessageHandler {
                         || (message instanceof PlacementUpdate update && service.handlePlacement(update)))) {
             sendReport();
         }
+    }
+
+    /** Job ids repeat in each history, so data of an earlier one would pass for that of today's jobs. */
+    private boolean isHistoryConfirmed() {
+        long historyId = backups == null ? 0 : backups.getHistoryId();
+        return historyId == 0 || (leaderHistoryId != null && (leaderHistoryId == 0 || leaderHistoryId == historyId));
     }
 
     @Override

@@ -199,7 +199,7 @@ final class StorageCluster {
                                 Long.MIN_VALUE);
                     })
                     .toList();
-            coordinator.getTransport().sendMessage(name, new StorageDirective(1, ++sequenceNumber, directives));
+            coordinator.getTransport().sendMessage(name, new StorageDirective(1, ++sequenceNumber, directives, 0));
         }
     }
 }

@@ -13,10 +13,17 @@ import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.ReplicaReport;
+import io.keylane.protocol.message.StorageMessage.ReadResponse;
+import io.keylane.protocol.message.StorageMessage.StageResponse;
+import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -284,10 +291,42 @@ final class LostJobScenarioTest {
 
     @Test
     void usesNoDataOfNodeFromEarlierClusterWithSameJobId() {
+        returnNodeToEarlierCluster(1);
+        appendRecords();
+
+        assertThat(cluster.getLeader().getStatus(null).storageNodes().get(2).diskFailure())
+                .contains("before the cluster was started again");
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
+    }
+
+    @Test
+    void answersNoReadFromEarlierClusterWithSameJobId() {
+        returnNodeToEarlierCluster(60);
+        List<Message> usedMessages = new ArrayList<>();
+        cluster.simulation.getNetwork().addInterceptor((sender, receiver, message) -> {
+            boolean isAnswer = message instanceof RepairMessage
+                    || message instanceof ReplicaReport
+                    || (message instanceof ReadResponse response && response.status() == Status.OK)
+                    || (message instanceof StageResponse stage && stage.status() == Status.OK);
+            if (sender.equals("storage-2") && isAnswer) {
+                usedMessages.add(message);
+            }
+            return message;
+        });
+
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+
+        assertThat(usedMessages).isEmpty();
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
+    }
+
+    /** Both clusters process the same ten records. The earlier one then runs for {@code earlierSeconds}. */
+    private void returnNodeToEarlierCluster(int earlierSeconds) {
         cluster.hasSink = false;
         appendRecords();
         startWorkerAndCommit();
-        runFor(1);
+        runFor(earlierSeconds);
         cluster.simulation.findRunningNode("worker-0").crash();
         cluster.loseCoordinatorEntries(ALL_ENTRIES);
         SimulatedDisk earlierDisk = cluster.disks.get(2).copyDurableState();
@@ -300,11 +339,6 @@ final class LostJobScenarioTest {
 
         cluster.disks.set(2, earlierDisk);
         cluster.restartStorageAfterPowerLoss();
-        appendRecords();
-
-        assertThat(cluster.getLeader().getStatus(null).storageNodes().get(2).diskFailure())
-                .contains("before the cluster was started again");
-        assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
     }
 
     private void startWorkerAndCommit() {

@@ -6,8 +6,8 @@ import java.util.List;
  * One coordinator, as the leader sees it.
  *
  * @param isUnknown whether a new leader has had neither a report nor a timeout; {@code isAlive} is then false
- * @param isDiskStalled whether it runs, but acknowledges no entry
+ * @param failure why it acknowledges no entry although it runs; otherwise empty
  * @param unreachableNodes the workers and storage nodes that the leader reaches and this coordinator does not
  */
 public record CoordinatorStatus(
-        String name, boolean isAlive, boolean isUnknown, boolean isDiskStalled, List<String> unreachableNodes) {}
+        String name, boolean isAlive, boolean isUnknown, String failure, List<String> unreachableNodes) {}

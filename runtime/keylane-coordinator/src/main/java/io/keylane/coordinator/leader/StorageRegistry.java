@@ -362,7 +362,11 @@ final class StorageRegistry {
                 .toList();
         context.sendMessage(
                 report.endpoint().name(),
-                new StorageDirective(context.getDirectiveTerm(), context.allocateSequenceNumber(), jobs));
+                new StorageDirective(
+                        context.getDirectiveTerm(),
+                        context.allocateSequenceNumber(),
+                        jobs,
+                        context.state.getIdentity().historyId()));
     }
 
     private List<JobRecord> getJobsOfNode(StorageReport report) {

@@ -31,10 +31,13 @@ public interface ReplicatedLog {
     /** Proposes {@code command} without blocking. It may be lost, or committed after later proposals. */
     void proposeCommand(byte[] command);
 
-    /** Returns whether a sync that has not returned keeps this coordinator from leading or from acknowledging entries. */
-    default boolean isDiskStalled() {
-        return false;
+    /** Returns why this running coordinator can neither lead nor acknowledge entries, as in "has ..."; or an empty string. */
+    default String describeFailure() {
+        return "";
     }
+
+    /** Tells the log to which cluster history its applied commands belong, or 0. Does not block. */
+    default void recordHistory(long historyId) {}
 
     /** Returns the other coordinators. */
     default List<String> getPeerNames() {

@@ -44,9 +44,9 @@ record NodeDiagnosis(
             if (!coordinator.isAlive() && !coordinator.isUnknown()) {
                 findings.add(Cause.COORDINATOR_DOWN.createFinding(
                         List.of(coordinator.name()), "coordinator '%s' is unreachable", coordinator.name()));
-            } else if (coordinator.isDiskStalled()) {
+            } else if (!coordinator.failure().isEmpty()) {
                 findings.add(Cause.COORDINATOR_DOWN.createFinding(
-                        List.of(coordinator.name()), "coordinator '%s' has a stalled disk", coordinator.name()));
+                        List.of(coordinator.name()), "coordinator '%s' %s", coordinator.name(), coordinator.failure()));
             }
             addBrokenLinks("coordinator", coordinator.name(), coordinator.unreachableNodes(), findings);
         }

@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the calls of peers to the local Ratis server, as far as the {@link RestartGuard} permits. */
 final class GuardedService implements RaftChannel.Service {
+    /** A Ratis vote request, and the cluster history of the candidate's log. */
+    record VoteRequest(long historyId, byte[] request) {}
+
     /** A Ratis vote reply, and whether the voter was verified. */
     record VoteReply(boolean isVerified, byte[] reply) {}
 
+    static final TaggedCodec<VoteRequest> VOTE_REQUEST_CODEC = TaggedCodec.createForMessages(VoteRequest.class);
     static final TaggedCodec<VoteReply> VOTE_REPLY_CODEC = TaggedCodec.createForMessages(VoteReply.class);
     static final TaggedCodec<RestartGuard.LogEnd> LOG_END_CODEC =
             TaggedCodec.createForMessages(RestartGuard.LogEnd.class);
@@ -38,7 +42,7 @@ final class GuardedService implements RaftChannel.Service {
     public byte @Nullable [] serveCall(RaftChannel.CallType type, byte[] request) throws IOException {
         return switch (type) {
             case GET_LOG_END -> LOG_END_CODEC.toBytes(getLogEnd());
-            case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(request));
+            case REQUEST_VOTE -> requestVote(VOTE_REQUEST_CODEC.fromBytes(request));
             case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(request));
             case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(request));
             case START_ELECTION ->
@@ -54,13 +58,19 @@ final class GuardedService implements RaftChannel.Service {
         if (lastEntry == null) {
             lastEntry = division.getStateMachine().getLastAppliedTermIndex();
         }
-        return new RestartGuard.LogEnd(division.getInfo().getCurrentTerm(), lastEntry.getTerm(), lastEntry.getIndex());
+        return new RestartGuard.LogEnd(
+                division.getInfo().getCurrentTerm(), lastEntry.getTerm(), lastEntry.getIndex(), guard.getHistoryId());
     }
 
-    private byte[] requestVote(RequestVoteRequestProto request) throws IOException {
+    private byte @Nullable [] requestVote(VoteRequest request) throws IOException {
+        if (guard.isOtherHistory(request.historyId())) {
+            return null;
+        }
         boolean isVerified = guard.isVerified();
-        return VOTE_REPLY_CODEC.toBytes(
-                new VoteReply(isVerified, server.requestVote(request).toByteArray()));
+        return VOTE_REPLY_CODEC.toBytes(new VoteReply(
+                isVerified,
+                server.requestVote(RequestVoteRequestProto.parseFrom(request.request()))
+                        .toByteArray()));
     }
 
     private byte @Nullable [] appendEntries(AppendEntriesRequestProto request) throws IOException {

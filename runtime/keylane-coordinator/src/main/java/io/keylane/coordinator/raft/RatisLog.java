@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
@@ -194,8 +195,29 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
-    public boolean isDiskStalled() {
-        return diskStall.isStalled() || channel.isServiceBlocked();
+    public String describeFailure() {
+        if (diskStall.isStalled() || channel.isServiceBlocked()) {
+            return "has a stalled disk";
+        }
+        List<String> peers = guard.getConflictingPeers();
+        return peers.isEmpty()
+                ? ""
+                : "has a log from another history of the cluster than %s. Start those with the unwanted one on empty directories"
+                        .formatted(peers);
+    }
+
+    @Override
+    public void recordHistory(long historyId) {
+        if (historyId != 0 && historyId != guard.getHistoryId()) {
+            guard.setHistoryId(historyId);
+            channel.executeAction(() -> {
+                try {
+                    HistoryMarker.writeHistoryId(directory, historyId);
+                } catch (IOException e) {
+                    LOG.warn("Cannot record the cluster history in '{}': {}", directory, e.toString());
+                }
+            });
+        }
     }
 
     /** Returns the peers whose terms this coordinator still needs before it may catch up. */
@@ -219,6 +241,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void startServer() throws IOException {
+        guard.setHistoryId(HistoryMarker.readHistoryId(directory));
         String name = environment.getEndpoint().name();
         List<RaftPeer> members = Stream.concat(Stream.of(name), peerNames.stream())
                 .sorted()
@@ -268,6 +291,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                             "After a start, a coordinator joins only once it has reached all others: {}",
                             e.getMessage());
                 }
+            }
+            if (!guard.getConflictingPeers().isEmpty()) {
+                LockSupport.parkNanos(settings.electionTimeout().toNanos());
             }
         }
     }

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * logs, and so is verified. Thread-safe.
  */
 final class RestartGuard {
-    /** The term of a peer and the last entry of its log. */
-    record LogEnd(long term, long lastEntryTerm, long lastEntryIndex) {}
+    /** The term of a peer, the last entry of its log, and the cluster history of that log or 0. */
+    record LogEnd(long term, long lastEntryTerm, long lastEntryIndex, long historyId) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(RestartGuard.class);
 
@@ -32,6 +32,8 @@ final class RestartGuard {
     private long requiredTerm;
     private TermIndex requiredEntry = TermIndex.INITIAL_VALUE;
     private boolean isVerified;
+    private long historyId;
+    private final Set<String> conflictingPeers = new TreeSet<>();
 
     RestartGuard(List<String> peerNames) {
         this.unansweredPeers = new TreeSet<>(peerNames);
@@ -45,7 +47,32 @@ final class RestartGuard {
         return isVerified ? List.of() : List.copyOf(unansweredPeers);
     }
 
+    synchronized long getHistoryId() {
+        return historyId;
+    }
+
+    synchronized void setHistoryId(long newHistoryId) {
+        historyId = newHistoryId;
+    }
+
+    synchronized boolean isOtherHistory(long peerHistoryId) {
+        return historyId != 0 && peerHistoryId != 0 && peerHistoryId != historyId;
+    }
+
+    /** Returns the peers whose last answer was about another cluster history. */
+    synchronized List<String> getConflictingPeers() {
+        return List.copyOf(conflictingPeers);
+    }
+
+    /** Terms and indexes start again in each history, so an answer about another one does not count. */
     synchronized void recordLogEnd(String peerName, LogEnd logEnd) {
+        if (isOtherHistory(logEnd.historyId())) {
+            if (conflictingPeers.add(peerName)) {
+                LOG.error("Not joining: the log of coordinator '{}' is from another history of the cluster", peerName);
+            }
+            return;
+        }
+        conflictingPeers.remove(peerName);
         unansweredPeers.remove(peerName);
         requiredTerm = Math.max(requiredTerm, logEnd.term());
         TermIndex lastEntry = TermIndex.valueOf(logEnd.lastEntryTerm(), logEnd.lastEntryIndex());

@@ -159,8 +159,11 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     }
 
     private GuardedService.VoteReply callVoter(String voterName, RequestVoteRequestProto request) throws IOException {
-        return GuardedService.VOTE_REPLY_CODEC.fromBytes(
-                channel.callPeer(voterName, RaftChannel.CallType.REQUEST_VOTE, request.toByteArray()));
+        return GuardedService.VOTE_REPLY_CODEC.fromBytes(channel.callPeer(
+                voterName,
+                RaftChannel.CallType.REQUEST_VOTE,
+                GuardedService.VOTE_REQUEST_CODEC.toBytes(
+                        new GuardedService.VoteRequest(guard.getHistoryId(), request.toByteArray()))));
     }
 
     private static String getReceiver(RaftRpcRequestProto request) {

@@ -13,6 +13,7 @@ import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.Transport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -111,6 +112,18 @@ final class RaftCluster implements AutoCloseable {
 
     int getRestoredSnapshotCount(String name) {
         return nodes.get(name).restoredSnapshotCount.get();
+    }
+
+    void recordHistory(long historyId) {
+        nodes.values().forEach(node -> node.log.recordHistory(historyId));
+        nodes.keySet()
+                .forEach(name -> waitUntil(
+                        "the marker exists",
+                        () -> Files.exists(getDirectory(name).resolve("history-" + historyId))));
+    }
+
+    String describeFailure(String name) {
+        return nodes.get(name).log.describeFailure();
     }
 
     boolean isVerified(String name) {

@@ -304,6 +304,31 @@ final class RatisLogTest {
     }
 
     @Test
+    void keepsCoordinatorWithLongerLogOfEarlierHistoryOut() throws IOException {
+        cluster.commitCommands(30);
+        cluster.recordHistory(1);
+        for (String name : RaftCluster.NAMES) {
+            cluster.stopNode(name);
+            Files.move(cluster.getDirectory(name), directory.resolve("earlier-" + name));
+        }
+        cluster.startAll();
+        List<String> committed = cluster.commitCommands(2);
+        cluster.recordHistory(2);
+        String name = cluster.waitForLeader();
+
+        cluster.stopNode(name);
+        Files.move(cluster.getDirectory(name), directory.resolve("current"));
+        Files.move(directory.resolve("earlier-" + name), cluster.getDirectory(name));
+        cluster.startNode(name);
+        RaftCluster.waitUntil(
+                "the conflict is known", () -> !cluster.describeFailure(name).isEmpty() || cluster.isVerified(name));
+
+        assertThat(cluster.describeFailure(name)).contains("another history");
+        assertThat(cluster.commitCommands(2)).startsWith(committed.toArray(String[]::new));
+        assertThat(cluster.isVerified(name)).isFalse();
+    }
+
+    @Test
     void keepsLogInPlaceWhenDiskIsFull() throws IOException {
         cluster.stopNode(follower);
         Files.createSymbolicLink(directory.resolve(follower + "-probe"), Path.of("/dev/full"));

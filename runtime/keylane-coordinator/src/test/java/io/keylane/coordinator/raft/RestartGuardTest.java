@@ -11,17 +11,17 @@ final class RestartGuardTest {
 
     @Test
     void permitsOnlyLeaderOfHighestTermAfterBothAnswers() {
-        guard.recordLogEnd("a", new RestartGuard.LogEnd(3, 3, 10));
+        guard.recordLogEnd("a", new RestartGuard.LogEnd(3, 3, 10, 0));
         assertThat(guard.permitsLeader(3)).isFalse();
-        guard.recordLogEnd("b", new RestartGuard.LogEnd(4, 3, 8));
+        guard.recordLogEnd("b", new RestartGuard.LogEnd(4, 3, 8, 0));
         assertThat(guard.permitsLeader(3)).isFalse();
         assertThat(guard.permitsLeader(4)).isTrue();
     }
 
     @Test
     void requiresEntriesThatLeaderMayHaveCountedBeforeRestart() {
-        guard.recordLogEnd("a", new RestartGuard.LogEnd(3, 3, 10));
-        guard.recordLogEnd("b", new RestartGuard.LogEnd(3, 3, 8));
+        guard.recordLogEnd("a", new RestartGuard.LogEnd(3, 3, 10, 0));
+        guard.recordLogEnd("b", new RestartGuard.LogEnd(3, 3, 8, 0));
         guard.recordMatch(3, TermIndex.valueOf(3, 9));
         guard.recordMatch(4, TermIndex.valueOf(3, 10));
         assertThat(guard.isVerified()).isFalse();

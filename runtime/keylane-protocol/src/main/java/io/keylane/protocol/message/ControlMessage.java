@@ -351,6 +351,11 @@ public sealed interface ControlMessage extends Message {
             List<CheckpointId> pins,
             long expiryLimit) {}
 
-    /** Sent on each commit and in answer to each report. Pins come from the highest term and sequence number. */
-    record StorageDirective(long term, long sequenceNumber, List<StorageJobDirective> jobs) implements ControlMessage {}
+    /**
+     * Sent on each commit and in answer to each report. Pins come from the highest term and sequence number.
+     *
+     * @param historyId identifies the cluster's history, within which job ids are unique; 0 if the log has none yet
+     */
+    record StorageDirective(long term, long sequenceNumber, List<StorageJobDirective> jobs, long historyId)
+            implements ControlMessage {}
 }

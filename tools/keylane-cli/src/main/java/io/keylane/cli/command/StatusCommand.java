@@ -109,9 +109,7 @@ public final class StatusCommand implements Callable<Integer> {
         for (var coordinator : status.coordinators()) {
             printField(
                     coordinator.name(),
-                    coordinator.isDiskStalled()
-                            ? "stalled disk"
-                            : formatLiveness(coordinator.isAlive(), coordinator.isUnknown()));
+                    formatLiveness(coordinator.isAlive(), coordinator.isUnknown()) + "  " + coordinator.failure());
         }
         for (var worker : status.workers()) {
             printField(
