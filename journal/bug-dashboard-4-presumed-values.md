@@ -14,7 +14,7 @@
 | "No new input" and a lag of 0 without statistics, or during a connector's outage | "Rate unknown", and no lag |
 | A partition holds back the watermark after a storage outage | Only time with checkpoints counts towards the 30 s |
 | A restarted worker "is lost" while it waits for the others | It "has restarted" |
-| A leader change dates a Kafka outage anew, and any checkpoint ends an incident's gap | The outage is dated from the replicated time of the last output, and only new visible output ends a gap |
+| A leader change dates a Kafka outage anew, and any checkpoint ends an incident's gap | The outage is recorded at its start (see status-3), and only new visible output ends a gap |
 | The page shows old data undimmed for 9 s, and incidents in the order of recording | It dims after 3 s, and sorts by time |
 
 **Rejected.** Refusing `/status` until the leader knows all nodes: a cluster whose leadership circulates would have no status at all.

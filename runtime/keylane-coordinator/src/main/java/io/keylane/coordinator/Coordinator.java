@@ -115,6 +115,12 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     }
 
     @Override
+    public void discardState() {
+        handleLeadershipLoss();
+        state = new ClusterState();
+    }
+
+    @Override
     public void handleLeadership(long term) {
         handleLeadershipLoss();
         LOG.info("Leading in term={}", term);

@@ -130,6 +130,48 @@ class LostNodeStatusScenarioTest extends Scenario {
                 .satisfies(outage -> assertThat(outage.epochMillis()).isCloseTo(startMillis, within(1000L)));
     }
 
+    @Test
+    void keepsTimeOfOutageWithoutPendingOutputAcrossLeaderChange() {
+        cluster.getSimulation().runFor(Duration.ofSeconds(3));
+        long startMillis = getStatus().lastCheckpoint().completionEpochMillis();
+        cluster.getDestination().setOutage("Kafka at broker:9092 is unreachable");
+        cluster.getSimulation().runFor(Duration.ofSeconds(10));
+        cluster.getLog().changeLeader();
+        cluster.getSimulation().runFor(Duration.ofSeconds(10));
+        cluster.getDestination().setOutage("");
+        runWithInput(Duration.ofSeconds(8));
+
+        assertThat(getStatus().incidents())
+                .filteredOn(incident -> incident.cause() == Incident.Cause.CONNECTOR_UNREACHABLE)
+                .singleElement()
+                .satisfies(outage -> {
+                    assertThat(outage.epochMillis()).isCloseTo(startMillis, within(2000L));
+                    assertThat(outage.outputGapMillis()).isBetween(18_000L, 25_000L);
+                });
+    }
+
+    @Test
+    void listsSecondLossOfStorageNodeThatFailsWithLeader() {
+        Host node = cluster.getStorageNodes().get(0);
+        node.kill();
+        runWithInput(Duration.ofSeconds(5));
+        node.start();
+        runWithInput(Duration.ofSeconds(5));
+        long lossMillis = getStatus().lastCheckpoint().completionEpochMillis();
+
+        node.kill();
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(6));
+        cluster.getLog().changeLeader();
+        runWithInput(Duration.ofSeconds(6));
+
+        assertThat(getStatus().incidents())
+                .filteredOn(incident -> incident.cause() == Incident.Cause.STORAGE_LOST)
+                .hasSize(2)
+                .last()
+                .satisfies(loss -> assertThat(loss.epochMillis()).isCloseTo(lossMillis, within(1000L)));
+    }
+
     private List<Incident> listWorkerLosses() {
         return getStatus().incidents().stream()
                 .filter(incident -> incident.cause() == Incident.Cause.WORKER_LOST)

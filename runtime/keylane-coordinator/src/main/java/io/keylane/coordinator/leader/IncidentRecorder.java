@@ -2,7 +2,9 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.RecordIncident;
+import io.keylane.coordinator.state.IncidentHistory;
 import io.keylane.coordinator.state.JobRecord;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -13,22 +15,18 @@ import org.jspecify.annotations.Nullable;
 /** Collects the incidents of one job that need no new attempt, until they are committed. */
 final class IncidentRecorder {
     private final LeaderContext context;
-    private final Queue<Incident> pendingIncidents = new ArrayDeque<>();
+    private final Queue<Change> pendingChanges = new ArrayDeque<>();
     private final Map<String, Boolean> availabilityByNode = new HashMap<>();
 
-    /** The last outage of a connector for all workers, until the output has resumed. */
-    private @Nullable Incident outage;
+    /** The output's age at the previous sample. */
+    private long previousAgeMillis;
 
     IncidentRecorder(LeaderContext context) {
         this.context = context;
     }
 
     void recordLeaderChange() {
-        String name = context.environment.getEndpoint().name();
-        addIncident(
-                name,
-                Incident.Cause.LEADER_CHANGED,
-                "coordinator '%s' became the leader in term %d".formatted(name, context.term));
+        addIncident(context.environment.getEndpoint().name(), Incident.Cause.LEADER_CHANGED, describeElection());
     }
 
     /** Records a worker that has left on request, if its last incident or the next attempt would show it as lost. */
@@ -36,7 +34,7 @@ final class IncidentRecorder {
         Incident last = context.state.getIncidents(job.name()).findOpenIncident(session.getName());
         boolean isAwaited = session.isMemberOf(job) && !job.lifecycle().needsNewWorker();
         if (isAwaited || (last != null && last.cause() == Incident.Cause.WORKER_LOST)) {
-            pendingIncidents.add(new Incident(
+            addIncident(new Incident(
                     session.getName(),
                     Incident.Cause.WORKER_LEFT,
                     "worker '%s' left on request".formatted(session.getName()),
@@ -46,74 +44,94 @@ final class IncidentRecorder {
         }
     }
 
-    /** Records the storage nodes and coordinators that have become unavailable since the previous call. */
+    /** Records the storage nodes and coordinators that have become unavailable, or have returned. */
     void recordNodeLosses(StatusResponse status) {
         // A new leader has yet to hear from the nodes.
         if (!context.clock.hasElapsed(0, context.timeouts.silence().multipliedBy(2))) {
             return;
         }
+        IncidentHistory history = context.state.getIncidents(status.job());
         for (var node : status.storageNodes()) {
-            if (updateAvailability(status, node.name(), node.describeFailure().isEmpty()) && node.shardCount() > 0) {
-                addIncident(node.name(), Incident.Cause.STORAGE_LOST, node.describeFailure());
+            if (node.shardCount() > 0 || node.describeFailure().isEmpty()) {
+                updateAvailability(history, node.name(), Incident.Cause.STORAGE_LOST, node.describeFailure());
             }
         }
         for (var node : status.coordinators()) {
-            if (updateAvailability(status, node.name(), node.isAlive() || node.isUnknown())) {
-                addIncident(
-                        node.name(),
-                        Incident.Cause.COORDINATOR_LOST,
-                        "coordinator '%s' is unreachable".formatted(node.name()));
-            }
+            String failure =
+                    node.isAlive() || node.isUnknown() ? "" : "coordinator '%s' is unreachable".formatted(node.name());
+            updateAvailability(history, node.name(), Incident.Cause.COORDINATOR_LOST, failure);
         }
     }
 
     /**
-     * Records an outage when it has ended, because checkpoints continue during it and so do not show its gap.
+     * Records the start and the end of an outage. Checkpoints continue during it, so they do not end its gap.
      *
      * @param description what all workers cannot reach, or empty
      */
-    void trackConnectorOutage(String description, long outputAgeMillis) {
-        if (outage == null && !description.isEmpty()) {
-            outage = new Incident(
-                    "",
-                    Incident.Cause.CONNECTOR_UNREACHABLE,
-                    description,
-                    // The time of the last output is replicated, so a new leader dates the outage alike.
-                    context.environment.getEpochMillis() - outputAgeMillis,
-                    0,
-                    outputAgeMillis);
-        } else if (outage != null && outputAgeMillis > outage.outputGapMillis()) {
-            outage = outage.withOutputGap(outputAgeMillis);
-        } else if (outage != null && description.isEmpty()) {
-            pendingIncidents.add(outage);
-            outage = null;
+    void trackConnectorOutage(String jobName, String description, long outputAgeMillis) {
+        boolean hasOutputResumed = outputAgeMillis <= previousAgeMillis;
+        previousAgeMillis = outputAgeMillis;
+        if (!pendingChanges.isEmpty()) {
+            return;
+        }
+        long nowMillis = context.environment.getEpochMillis();
+        Incident last = context.state.getIncidents(jobName).outage();
+        if (last == null) {
+            if (!description.isEmpty()) {
+                addIncident(new Incident(
+                        "",
+                        Incident.Cause.CONNECTOR_UNREACHABLE,
+                        description,
+                        nowMillis - outputAgeMillis,
+                        0,
+                        Incident.UNFINISHED_GAP));
+            }
+        } else if (description.isEmpty() && hasOutputResumed) {
+            addIncident(last.withOutputGap(Math.max(0, nowMillis - outputAgeMillis - last.epochMillis())));
         }
     }
 
     @Nullable
-    RecordIncident planChange() {
-        return pendingIncidents.isEmpty() ? null : new RecordIncident(pendingIncidents.element());
+    Change planChange() {
+        return pendingChanges.peek();
     }
 
-    void handleCommit(RecordIncident change) {
-        pendingIncidents.remove(change.incident());
+    void handleCommit(Change change) {
+        pendingChanges.remove(change);
     }
 
-    /** Returns whether the node was available and is not any more. Before the first call, it was unless its last incident is its loss. */
-    private boolean updateAvailability(StatusResponse status, String nodeName, boolean isAvailable) {
-        Boolean wasAvailable = availabilityByNode.put(nodeName, isAvailable);
-        if (isAvailable || wasAvailable != null) {
-            return !isAvailable && Boolean.TRUE.equals(wasAvailable);
+    /** {@code failure} is empty for an available node. At its first call for a node, a leader relies on the history. */
+    private void updateAvailability(IncidentHistory history, String nodeName, Incident.Cause cause, String failure) {
+        Incident open = history.findOpenIncident(nodeName);
+        Boolean observed = availabilityByNode.put(nodeName, failure.isEmpty());
+        boolean wasAvailable = observed == null ? open == null || open.cause() != cause : observed;
+        if (failure.isEmpty() && !wasAvailable) {
+            pendingChanges.add(new Change.RecordReturn(nodeName));
+        } else if (!failure.isEmpty() && wasAvailable) {
+            // A node that is down at a leader's first look is dated from the election.
+            Incident election = observed == null
+                    ? history.findLastIncident(context.environment.getEndpoint().name())
+                    : null;
+            if (election != null && election.description().equals(describeElection())) {
+                addIncident(
+                        new Incident(nodeName, cause, failure, election.epochMillis(), 0, election.outputGapMillis()));
+            } else {
+                addIncident(nodeName, cause, failure);
+            }
         }
-        return status.incidents().stream()
-                .filter(incident -> incident.node().equals(nodeName))
-                .reduce((earlier, later) -> later)
-                .map(last -> last.cause() == Incident.Cause.LEADER_CHANGED)
-                .orElse(true);
+    }
+
+    private String describeElection() {
+        return "coordinator '%s' became the leader in term %d"
+                .formatted(context.environment.getEndpoint().name(), context.term);
     }
 
     private void addIncident(String nodeName, Incident.Cause cause, String description) {
-        pendingIncidents.add(new Incident(
+        addIncident(new Incident(
                 nodeName, cause, description, context.environment.getEpochMillis(), 0, Incident.UNFINISHED_GAP));
+    }
+
+    private void addIncident(Incident incident) {
+        pendingChanges.add(new RecordIncident(incident));
     }
 }

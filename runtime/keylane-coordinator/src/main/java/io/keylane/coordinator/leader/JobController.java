@@ -194,8 +194,8 @@ final class JobController {
             workers.repeatAdmissions(job);
             workers.timeouts.handleAttemptStart(job.attempt());
             messenger.broadcastAssignment(job);
-        } else if (change instanceof Change.RecordIncident addition) {
-            incidents.handleCommit(addition);
+        } else if (change instanceof Change.RecordIncident || change instanceof Change.RecordReturn) {
+            incidents.handleCommit(change);
         } else if (change instanceof HaltJob) {
             scheduler.recordPhaseStart();
         }

@@ -6,6 +6,7 @@ import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.admin.DashboardResponse;
 import io.keylane.coordinator.admin.PhaseDuration;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.coordinator.monitoring.JobMonitor;
 import io.keylane.coordinator.monitoring.PhaseMonitor;
 import io.keylane.coordinator.monitoring.ShardHealth;
@@ -115,9 +116,13 @@ final class JobMonitors {
             StatusResponse status = reporter.createStatus(controller, assessShards(controller, job), true);
             if (!job.lifecycle().needsNewWorker() && !job.attempt().workers().isEmpty()) {
                 controller.incidents.recordNodeLosses(status);
-                controller.incidents.trackConnectorOutage(
-                        findCommonOutage(observeWorkers(controller, job)),
-                        Objects.requireNonNullElse(getMonitor(job.name()).computeOutputAgeMillis(job), 0L));
+                if (status.workers().stream().anyMatch(WorkerStatus::isAlive)
+                        && status.workers().stream().noneMatch(WorkerStatus::isUnknown)) {
+                    controller.incidents.trackConnectorOutage(
+                            job.name(),
+                            findCommonOutage(observeWorkers(controller, job)),
+                            Objects.requireNonNullElse(getMonitor(job.name()).computeOutputAgeMillis(job), 0L));
+                }
             }
         }
     }

@@ -17,6 +17,9 @@ public interface ReplicatedLog {
         /** Replaces the state. The next command follows the snapshot. */
         void restoreSnapshot(byte[] snapshot);
 
+        /** Returns to the state before the first command. */
+        void discardState();
+
         /**
          * This node was elected in {@code term} and has applied all commands of earlier terms. A later leader may exist
          * before {@link #handleLeadershipLoss} is called.

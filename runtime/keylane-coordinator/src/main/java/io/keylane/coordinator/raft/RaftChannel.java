@@ -86,8 +86,8 @@ final class RaftChannel implements AutoCloseable {
         return thread;
     }
 
-    /** Until this is called, the channel sends no request and refuses all. */
-    void open(Service newService) {
+    /** Without a service, the channel sends no request and refuses all. */
+    void open(@Nullable Service newService) {
         service = newService;
     }
 

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -231,9 +233,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        RaftServer currentServer = server;
-        server = null;
         queryThread.interrupt();
+        RaftServer currentServer;
+        synchronized (this) {
+            currentServer = server;
+            server = null;
+        }
         channel.close();
         if (currentServer != null) {
             currentServer.close();
@@ -292,8 +297,42 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                             e.getMessage());
                 }
             }
-            if (!guard.getConflictingPeers().isEmpty()) {
+            if (guard.isOutvoted() && guard.getHistoryId() != 0) {
+                replaceLogOfOtherHistory();
+            } else if (!guard.getConflictingPeers().isEmpty()) {
                 LockSupport.parkNanos(settings.electionTimeout().toNanos());
+            }
+        }
+    }
+
+    /** Keeps the files, which an operator may want to return to. */
+    private synchronized void replaceLogOfOtherHistory() {
+        RaftServer currentServer = server;
+        if (currentServer == null) {
+            return;
+        }
+        server = null;
+        channel.open(null);
+        Path otherDirectory =
+                directory.resolveSibling(directory.getFileName() + "-other-history-" + environment.getEpochMillis());
+        try {
+            currentServer.close();
+            var discard = new CompletableFuture<Boolean>();
+            environment.getMainLoop().execute(() -> {
+                Objects.requireNonNull(listener).discardState();
+                discard.complete(true);
+            });
+            discard.get();
+            Files.move(directory, otherDirectory);
+            startServer();
+            LOG.error(
+                    "Both peers have another history of the cluster; moved the log to '{}' to copy theirs",
+                    otherDirectory);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (IOException | ExecutionException | RuntimeException e) {
+            if (!Thread.currentThread().isInterrupted()) {
+                failureHandler.accept("Cannot replace the coordinator log in '%s': %s".formatted(directory, e));
             }
         }
     }

@@ -1,7 +1,9 @@
 package io.keylane.coordinator.raft;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
@@ -33,7 +35,8 @@ final class RestartGuard {
     private TermIndex requiredEntry = TermIndex.INITIAL_VALUE;
     private boolean isVerified;
     private long historyId;
-    private final Set<String> conflictingPeers = new TreeSet<>();
+    /** The histories of the peers whose last answer was about another one. */
+    private final Map<String, Long> conflictingPeers = new TreeMap<>();
 
     RestartGuard(List<String> peerNames) {
         this.unansweredPeers = new TreeSet<>(peerNames);
@@ -61,13 +64,19 @@ final class RestartGuard {
 
     /** Returns the peers whose last answer was about another cluster history. */
     synchronized List<String> getConflictingPeers() {
-        return List.copyOf(conflictingPeers);
+        return List.copyOf(conflictingPeers.keySet());
+    }
+
+    /** Returns whether both peers have the same history, and this log another. */
+    synchronized boolean isOutvoted() {
+        return conflictingPeers.size() > 1
+                && Set.copyOf(conflictingPeers.values()).size() == 1;
     }
 
     /** Terms and indexes start again in each history, so an answer about another one does not count. */
     synchronized void recordLogEnd(String peerName, LogEnd logEnd) {
         if (isOtherHistory(logEnd.historyId())) {
-            if (conflictingPeers.add(peerName)) {
+            if (conflictingPeers.put(peerName, logEnd.historyId()) == null) {
                 LOG.error("Not joining: the log of coordinator '{}' is from another history of the cluster", peerName);
             }
             return;

@@ -154,8 +154,11 @@ public sealed interface Change {
     /** Discards an unfinished import and begins another in one step, so that no worker can start the job in between. */
     record ReplaceImport(CreateJob creation) implements Change {}
 
-    /** Records an incident that needs no new attempt. */
+    /** Records an incident that needs no new attempt. The outage of a connector is recorded at its start, and again with its gap. */
     record RecordIncident(Incident incident) implements Change {}
+
+    /** Records that a storage node or coordinator is available again, so that its next loss is another incident. */
+    record RecordReturn(String nodeName) implements Change {}
 
     /** Replaces a job whose commands the log has lost with a backup from a storage node. */
     record RestoreJob(JobRecord job) implements Change {}

@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
  * The most recent incidents of a job, oldest first. Immutable.
  *
  * @param outputEpochMillis the completion time of the last checkpoint that raised {@code visibleEpoch}, or 0
- * @param returnedWorkers those that an attempt has included since their last incident
+ * @param returnedWorkers the nodes that have returned since their last incident; a worker does so by joining an attempt
+ * @param outage the current outage of a connector for all workers, which joins {@code incidents} when it ends
  */
 public record IncidentHistory(
-        List<Incident> incidents, long visibleEpoch, long outputEpochMillis, List<String> returnedWorkers) {
-    static final IncidentHistory EMPTY = new IncidentHistory(List.of(), 0, 0, List.of());
+        List<Incident> incidents,
+        long visibleEpoch,
+        long outputEpochMillis,
+        List<String> returnedWorkers,
+        @Nullable Incident outage) {
+    static final IncidentHistory EMPTY = new IncidentHistory(List.of(), 0, 0, List.of(), null);
     static final int MAX_INCIDENT_COUNT = 128;
     private static final long COMMON_FAILURE_MILLIS = 5000;
 
@@ -38,7 +43,7 @@ public record IncidentHistory(
                 .toList();
     }
 
-    /** Returns the node's last incident if no attempt has included the node since, or null. */
+    /** Returns the node's last incident if it has not returned since, or null. */
     public @Nullable Incident findOpenIncident(String nodeName) {
         return returnedWorkers.contains(nodeName) ? null : findLastIncident(nodeName);
     }
@@ -48,7 +53,15 @@ public record IncidentHistory(
         if (change instanceof Change.StartAttempt start) {
             return addIncidents(start.incidents(), listWorkerNames(attempt));
         } else if (change instanceof Change.RecordIncident addition) {
-            return addIncidents(List.of(addition.incident()), List.of());
+            Incident incident = addition.incident();
+            if (!incident.node().isEmpty()) {
+                return addIncidents(List.of(incident), List.of());
+            }
+            return incident.outputGapMillis() == Incident.UNFINISHED_GAP
+                    ? withOutage(incident)
+                    : withOutage(null).addIncidents(List.of(incident), List.of());
+        } else if (change instanceof Change.RecordReturn addition) {
+            return addIncidents(List.of(), List.of(addition.nodeName()));
         } else if (change instanceof Change.CompleteCheckpoint completion) {
             if (completion.visibleEpoch() > visibleEpoch) {
                 return recordOutput(completion, attempt);
@@ -57,13 +70,17 @@ public record IncidentHistory(
         return this;
     }
 
+    private IncidentHistory withOutage(@Nullable Incident newOutage) {
+        return new IncidentHistory(incidents, visibleEpoch, outputEpochMillis, returnedWorkers, newOutage);
+    }
+
     private IncidentHistory recordOutput(Change.CompleteCheckpoint completion, Attempt attempt) {
         long nowMillis = completion.completionEpochMillis();
         if (incidents.stream().noneMatch(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP)) {
-            return new IncidentHistory(incidents, completion.visibleEpoch(), nowMillis, returnedWorkers);
+            return new IncidentHistory(incidents, completion.visibleEpoch(), nowMillis, returnedWorkers, outage);
         }
         // An attempt continues if all its workers were lost and the same processes have returned.
-        return new IncidentHistory(finishGaps(nowMillis), completion.visibleEpoch(), nowMillis, returnedWorkers)
+        return new IncidentHistory(finishGaps(nowMillis), completion.visibleEpoch(), nowMillis, returnedWorkers, outage)
                 .addIncidents(List.of(), listWorkerNames(attempt));
     }
 
@@ -85,7 +102,7 @@ public record IncidentHistory(
                                 && added.stream()
                                         .noneMatch(incident -> incident.node().equals(name))))
                 .toList();
-        return new IncidentHistory(newest, visibleEpoch, outputEpochMillis, returned);
+        return new IncidentHistory(newest, visibleEpoch, outputEpochMillis, returned, outage);
     }
 
     private List<Incident> finishGaps(long nowMillis) {

@@ -122,10 +122,6 @@ final class RaftCluster implements AutoCloseable {
                         () -> Files.exists(getDirectory(name).resolve("history-" + historyId))));
     }
 
-    String describeFailure(String name) {
-        return nodes.get(name).log.describeFailure();
-    }
-
     boolean isVerified(String name) {
         return nodes.get(name).log.isVerified();
     }
@@ -241,6 +237,11 @@ final class RaftCluster implements AutoCloseable {
                     .skip(1)
                     .toList());
             restoredSnapshotCount.incrementAndGet();
+        }
+
+        @Override
+        public void discardState() {
+            applied.clear();
         }
 
         @Override

@@ -304,7 +304,7 @@ final class RatisLogTest {
     }
 
     @Test
-    void keepsCoordinatorWithLongerLogOfEarlierHistoryOut() throws IOException {
+    void replacesLongerLogOfEarlierHistoryByThatOfPeers() throws IOException {
         cluster.commitCommands(30);
         cluster.recordHistory(1);
         for (String name : RaftCluster.NAMES) {
@@ -320,12 +320,12 @@ final class RatisLogTest {
         Files.move(cluster.getDirectory(name), directory.resolve("current"));
         Files.move(directory.resolve("earlier-" + name), cluster.getDirectory(name));
         cluster.startNode(name);
-        RaftCluster.waitUntil(
-                "the conflict is known", () -> !cluster.describeFailure(name).isEmpty() || cluster.isVerified(name));
+        RaftCluster.waitUntil("the node has joined", () -> cluster.isVerified(name));
 
-        assertThat(cluster.describeFailure(name)).contains("another history");
-        assertThat(cluster.commitCommands(2)).startsWith(committed.toArray(String[]::new));
-        assertThat(cluster.isVerified(name)).isFalse();
+        assertThat(cluster.waitForConvergence()).startsWith(committed.toArray(String[]::new));
+        try (Stream<Path> paths = Files.list(directory)) {
+            assertThat(paths).anyMatch(path -> path.getFileName().toString().startsWith(name + "-other-history-"));
+        }
     }
 
     @Test
