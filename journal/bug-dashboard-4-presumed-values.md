@@ -19,6 +19,6 @@
 
 **Rejected.** Refusing `/status` until the leader knows all nodes: a cluster whose leadership circulates would have no status at all.
 
-**Test.** `LostNodeStatusScenarioTest.showsNodesAsUnknownUntilNewLeaderHasHeardFromThem` and `keepsTimeAndGapOfConnectorOutageAcrossLeaderChange`, and three cases of `WorkerStatusTest`. The page's script has no automated test.
+**Test.** `LostNodeStatusScenarioTest.showsNodesAsUnknownUntilNewLeaderHasHeardFromThem` and `keepsTimeAndGapOfConnectorOutageAcrossLeaderChange`, and three cases of `WorkerStatusTest`. `MonitoringIT` checks the dimming; the order of incidents has no test.
 
 **Cost.** The status has a new field and a new cause.

@@ -194,10 +194,12 @@ function markStale(error) {
 }
 
 async function refreshPeriodically() {
-  const staleTimer = setTimeout(
-    () => markStale(new DOMException("", "TimeoutError")),
-    MAX_DATA_AGE_MILLIS - REFRESH_INTERVAL_MILLIS,
-  );
+  const staleTimer = setTimeout(() => {
+    // The error of an earlier request says more.
+    if (!getElement("content").classList.contains("stale")) {
+      markStale(new DOMException("", "TimeoutError"));
+    }
+  }, MAX_DATA_AGE_MILLIS - REFRESH_INTERVAL_MILLIS);
   try {
     await refreshPage();
     dataEpochMillis = Date.now();

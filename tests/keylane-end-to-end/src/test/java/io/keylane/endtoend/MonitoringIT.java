@@ -157,6 +157,8 @@ class MonitoringIT extends AccountClusterFixture {
             assertThat(browser.findElements(By.cssSelector("img, b"))).isEmpty();
 
             String address = browser.getCurrentUrl();
+            browser.executeScript("window.fetch = () => new Promise(() => {})");
+            waitForText(browser, "summary", "state unknown");
             browser.switchTo().newWindow(WindowType.TAB).get(address);
             waitForText(browser, "summary", "RUNNING");
             cluster.killNode("coordinator-0");
