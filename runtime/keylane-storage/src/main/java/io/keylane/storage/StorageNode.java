@@ -57,6 +57,9 @@ public final class StorageNode implements MessageHandler {
     private static final int CORRUPTION_COUNT_BEFORE_QUARANTINE = 2;
     private static final long DISK_USAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A leader without a history chooses one from the answers. */
+    private static final Message CLUSTER_BACKUP_REQUEST = new BackupMessage.BackupRequest(0);
+
     private record RecoveredDisk(List<JobReplica> jobs, CoordinatorBackups backups, DiskUsage usage) {}
 
     private final Environment environment;
@@ -75,8 +78,8 @@ public final class StorageNode implements MessageHandler {
     private @Nullable CoordinatorBackups backups;
     private DiskUsage diskUsage = DiskUsage.UNKNOWN;
     private String storeFailure = "";
-    /** That of the last directive, or null before the first. */
-    private @Nullable Long leaderHistoryId;
+    /** The last one that a leader has named, or 0. */
+    private long leaderHistoryId;
 
     private int corruptionCount;
     private boolean isStopped;
@@ -119,7 +122,7 @@ public final class StorageNode implements MessageHandler {
         if (service == null) {
             return storeFailure.isEmpty() ? "The node is opening its store and logs" : storeFailure;
         }
-        if (leaderHistoryId != null && !isHistoryConfirmed()) {
+        if (leaderHistoryId != 0 && !isHistoryConfirmed()) {
             return "The node's data is from before the cluster was started again on empty directories";
         } else if (!service.hasDirective()) {
             return "No leading coordinator has named the shards of this node";
@@ -151,7 +154,10 @@ public final class StorageNode implements MessageHandler {
     public void handleMessage(String senderName, Message message) {
         if (message instanceof StorageDirective directive) {
             reports.recordDirective(senderName);
-            leaderHistoryId = directive.historyId();
+            leaderHistoryId = directive.historyId() == 0 ? leaderHistoryId : directive.historyId();
+        } else if (message instanceof BackupMessage.Backup backup
+                && backup.position().jobId() == 0) {
+            leaderHistoryId = backup.position().revision();
         }
         if (message instanceof StorageMessage request) {
             boolean isHandled =
@@ -165,7 +171,7 @@ public final class StorageNode implements MessageHandler {
                 && !isStopped) {
             var unused = stop();
             refusalHandler.accept("The coordinators refused this storage node: " + refusal.reason());
-        } else if (!isHistoryConfirmed()) {
+        } else if (!isHistoryConfirmed() && !message.equals(CLUSTER_BACKUP_REQUEST)) {
             LOGGER.trace("Ignoring a message from '{}': it may concern another cluster history", senderName);
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);
@@ -192,7 +198,7 @@ public final class StorageNode implements MessageHandler {
     /** Job ids repeat in each history, so data of an earlier one would pass for that of today's jobs. */
     private boolean isHistoryConfirmed() {
         long historyId = backups == null ? 0 : backups.getHistoryId();
-        return historyId == 0 || (leaderHistoryId != null && (leaderHistoryId == 0 || leaderHistoryId == historyId));
+        return historyId == 0 || historyId == leaderHistoryId;
     }
 
     @Override

@@ -321,6 +321,23 @@ final class LostJobScenarioTest {
         assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
     }
 
+    @Test
+    void restoresNoJobOfEarlierClusterAfterLogLoss() {
+        returnNodeToEarlierCluster(60);
+        appendRecords();
+        String instanceId = cluster.getJobRecord().instanceId();
+
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        cluster.startCoordinators();
+        runFor(40);
+        appendRecords();
+
+        assertThat(cluster.getJobRecord().instanceId()).isEqualTo(instanceId);
+        assertThat(cluster.getLeader().getStatus(null).storageNodes().get(2).diskFailure())
+                .contains("before the cluster was started again");
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(30));
+    }
+
     /** Both clusters process the same ten records. The earlier one then runs for {@code earlierSeconds}. */
     private void returnNodeToEarlierCluster(int earlierSeconds) {
         cluster.hasSink = false;

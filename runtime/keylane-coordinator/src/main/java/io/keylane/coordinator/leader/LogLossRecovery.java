@@ -85,6 +85,7 @@ final class LogLossRecovery {
     /** Reacts to a change of the cluster's record. */
     void handleCommit() {
         hasProposal = false;
+        storage.maskOtherHistories();
         clusterBackups.broadcastBackup();
     }
 

@@ -156,6 +156,13 @@ final class StorageRegistry {
         }
     }
 
+    /** Applies the log's history to the reports that arrived before it had one. */
+    void maskOtherHistories() {
+        for (Node node : nodes.values()) {
+            node.report = node.report == null ? null : recovery.clusterBackups.maskOtherHistory(node.report);
+        }
+    }
+
     /** Returns the ids of the jobs of which the node has data or a backup. */
     static IntStream listJobIds(StorageReport report) {
         return IntStream.concat(

@@ -36,9 +36,13 @@ public sealed interface RepairMessage extends Message {
     record SegmentBatch(CheckpointId checkpoint, CheckpointId parent, long watermark, List<Segment> segments) {}
 
     /** The requester has {@code shard} committed through {@code committedEpoch}, and staged through {@code tip}. */
-    record ShardTip(int shard, long committedEpoch, CheckpointId tip, PartPosition parts) {
+    record ShardTip(
+            int shard,
+            long committedEpoch,
+            CheckpointId tip,
+            @Nullable PartPosition parts) {
         public ShardTip(int shard, long committedEpoch, CheckpointId tip) {
-            this(shard, committedEpoch, tip, PartPosition.NONE);
+            this(shard, committedEpoch, tip, null);
         }
     }
 

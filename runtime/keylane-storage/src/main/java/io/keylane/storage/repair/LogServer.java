@@ -20,6 +20,7 @@ import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,7 @@ final class LogServer {
             }
             if (shard.getHistory().getSegmentFloorEpoch() <= tip.committedEpoch()) {
                 tips[tip.shard()] = tip.tip();
-                parts[tip.shard()] = tip.parts();
+                parts[tip.shard()] = Objects.requireNonNullElse(tip.parts(), PartPosition.NONE);
                 lowestTip = lowestTip == null || lowestTip.isAfter(tip.tip()) ? tip.tip() : lowestTip;
             } else if (shard.getState() == ShardReplica.State.LIVE
                     && shard.getApplied().epoch() > tip.committedEpoch()) {
