@@ -4,13 +4,19 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.keylane.api.function.FailureAttribution;
 import java.io.IOException;
-import java.util.Objects;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the missing primitives of one object whose values follow from its other fields, because another setter fills
@@ -23,6 +29,9 @@ final class DerivedFields {
         /** A probe is running, whose nested objects have already passed their own. */
         PROBING
     }
+
+    /** A setter that rounds or clamps maps some initial values to the default. Each of these is exact in a float. */
+    private static final List<Long> PROBE_NUMBERS = List.of(-128L, 127L, 32_767L, 1L << 30, 1L << 41, 1L << 62);
 
     private final JsonDeserializer<?> deserializer;
     private final DeserializationContext context;
@@ -67,30 +76,51 @@ final class DerivedFields {
         try {
             accessor.fixAccess(true);
             Object value = accessor.getValue(bean);
-            TokenBuffer probe = context.bufferForInputBuffering(context.getParser());
-            probe.writeStartObject();
-            probe.writeFieldName(property.getName());
             if (value instanceof Boolean flag) {
-                probe.writeBoolean(!flag);
+                return value.equals(readProbe(property, accessor, BooleanNode.valueOf(!flag)));
             } else if (value instanceof Number number) {
-                probe.writeNumber(number.doubleValue() == 1 ? 2 : 1);
-            } else {
-                probe.writeString(Objects.equals(value, 'a') ? "b" : "a");
+                for (long initialValue : PROBE_NUMBERS) {
+                    Object result = readProbe(property, accessor, LongNode.valueOf(initialValue));
+                    if (result != null && !result.equals(value)) {
+                        return false;
+                    }
+                }
+                return value.equals(readProbe(property, accessor, IntNode.valueOf(number.doubleValue() == 1 ? 2 : 1)));
             }
-            JsonParser fields = createParser();
-            while (fields.nextToken() == JsonToken.FIELD_NAME) {
-                probe.copyCurrentStructure(fields);
-            }
-            probe.writeEndObject();
-            return Objects.equals(
-                    value, accessor.getValue(deserializer.deserialize(probe.asParserOnFirstToken(), context)));
-        } catch (IOException | RuntimeException exception) {
+            return value != null
+                    && value.equals(readProbe(property, accessor, TextNode.valueOf(value.equals('a') ? "b" : "a")));
+        } catch (RuntimeException exception) {
             if (FailureAttribution.isOutage(exception)) {
                 throw exception;
             }
             return false;
         } finally {
             context.setAttribute(DerivedFields.class, Mode.ENABLED);
+        }
+    }
+
+    /** Returns what {@code accessor} reads after a probe, or null if the type or the setter refuses {@code initialValue}. */
+    private @Nullable Object readProbe(SettableBeanProperty property, AnnotatedMember accessor, JsonNode initialValue)
+            throws IOException {
+        TokenBuffer probe = context.bufferForInputBuffering(context.getParser());
+        probe.writeStartObject();
+        probe.writeFieldName(property.getName());
+        try (JsonParser scalar = initialValue.traverse()) {
+            scalar.nextToken();
+            probe.copyCurrentEvent(scalar);
+        }
+        JsonParser fields = createParser();
+        while (fields.nextToken() == JsonToken.FIELD_NAME) {
+            probe.copyCurrentStructure(fields);
+        }
+        probe.writeEndObject();
+        try {
+            return accessor.getValue(deserializer.deserialize(probe.asParserOnFirstToken(), context));
+        } catch (IOException | RuntimeException exception) {
+            if (FailureAttribution.isOutage(exception)) {
+                throw exception;
+            }
+            return null;
         }
     }
 }

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
@@ -57,21 +58,23 @@ final class FieldNameCheck extends DelegatingDeserializer {
     /** The field with a type id that the enclosing property declares, or null. */
     private final @Nullable String typeProperty;
 
-    private final boolean isUnwrapped;
+    /** Gives the name of a property its prefix and suffix. Null unless the object is unwrapped. */
+    private final transient @Nullable NameTransformer unwrapper;
 
     FieldNameCheck(JsonDeserializer<?> delegate) {
-        this(delegate, null, false);
+        this(delegate, null, null);
     }
 
-    private FieldNameCheck(JsonDeserializer<?> delegate, @Nullable String typeProperty, boolean isUnwrapped) {
+    private FieldNameCheck(
+            JsonDeserializer<?> delegate, @Nullable String typeProperty, @Nullable NameTransformer unwrapper) {
         super(delegate);
         this.typeProperty = typeProperty;
-        this.isUnwrapped = isUnwrapped;
+        this.unwrapper = unwrapper;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-        return new FieldNameCheck(delegate, typeProperty, isUnwrapped);
+        return new FieldNameCheck(delegate, typeProperty, unwrapper);
     }
 
     @Override
@@ -79,14 +82,16 @@ final class FieldNameCheck extends DelegatingDeserializer {
             throws JsonMappingException {
         JsonDeserializer<?> contextual = super.createContextual(context, property);
         String name = property == null ? null : BeanFields.findTypeProperty(property.getAnnotation(JsonTypeInfo.class));
-        return name == null ? contextual : new FieldNameCheck(contextual.getDelegatee(), name, isUnwrapped);
+        return name == null ? contextual : new FieldNameCheck(contextual.getDelegatee(), name, unwrapper);
     }
 
     @Override
     public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer transformer) {
         JsonDeserializer<?> unwrapping = _delegatee.unwrappingDeserializer(transformer);
+        NameTransformer chained =
+                unwrapper == null ? transformer : NameTransformer.chainedTransformer(transformer, unwrapper);
         // The caller recognizes by identity a class that cannot be unwrapped.
-        return unwrapping == _delegatee ? this : new FieldNameCheck(unwrapping, typeProperty, true);
+        return unwrapping == _delegatee ? this : new FieldNameCheck(unwrapping, typeProperty, chained);
     }
 
     @Override
@@ -138,8 +143,8 @@ final class FieldNameCheck extends DelegatingDeserializer {
             throws IOException {
         int outerCount = getIgnoredNames(context).size();
         int outerPartCount = UnwrappedFields.getPendingParts(context).size();
-        Object bean = _delegatee.deserialize(parser, context);
-        boolean isComplete = parser.hasToken(JsonToken.END_OBJECT);
+        Object bean = bindObject(parser, declared, context);
+        boolean isComplete = parser.isAtEndOfObject();
         List<IgnoredField> ignoredNames = getIgnoredNames(context);
         while (ignoredNames.size() > outerCount) {
             IgnoredField ignored = ignoredNames.remove(ignoredNames.size() - 1);
@@ -155,7 +160,7 @@ final class FieldNameCheck extends DelegatingDeserializer {
             checkUnwrappedParts(parser, declared, outerPartCount, context);
         }
         // Jackson writes no field for an unwrapped object that is null.
-        if (isUnwrapped && declared.properties().stream().noneMatch(property -> isPresent(property, parser))) {
+        if (isAbsentPart(parser, declared)) {
             return bean;
         }
         for (SettableBeanProperty property : declared.mandatoryProperties()) {
@@ -166,6 +171,25 @@ final class FieldNameCheck extends DelegatingDeserializer {
             }
         }
         return bean;
+    }
+
+    /** Returns null for an unwrapped object that lacks all of its fields, if its constructor needs one of them. */
+    private @Nullable Object bindObject(FieldTracker parser, BeanFields declared, DeserializationContext context)
+            throws IOException {
+        try {
+            return _delegatee.deserialize(parser, context);
+        } catch (MismatchedInputException exception) {
+            if (parser.isAtOutermostEnd()
+                    && isAbsentPart(parser, declared)
+                    && !UnwrappedFields.readsUndeclaredFields((BeanDeserializerBase) _delegatee, context)) {
+                return null;
+            }
+            throw exception;
+        }
+    }
+
+    private boolean isAbsentPart(FieldTracker parser, BeanFields declared) {
+        return unwrapper != null && declared.properties().stream().noneMatch(property -> isPresent(property, parser));
     }
 
     private static boolean isDerived(
@@ -194,15 +218,20 @@ final class FieldNameCheck extends DelegatingDeserializer {
     private void checkUnwrappedParts(
             FieldTracker parser, BeanFields declared, int outerPartCount, DeserializationContext context)
             throws RefusedValueException {
-        if (!isUnwrapped && UnwrappedFields.getPendingParts(context).size() == outerPartCount) {
+        if (unwrapper == null && UnwrappedFields.getPendingParts(context).size() == outerPartCount) {
             return;
         }
         List<String> missingNames = declared.properties().stream()
                 .filter(property -> isMissing(property, declared, parser))
                 .map(SettableBeanProperty::getName)
                 .toList();
-        new UnwrappedFields((BeanDeserializerBase) _delegatee, declared, missingNames).addToPendingParts(context);
-        if (isUnwrapped) {
+        new UnwrappedFields(
+                        (BeanDeserializerBase) _delegatee,
+                        declared,
+                        unwrapper == null ? NameTransformer.NOP : unwrapper,
+                        missingNames)
+                .addToPendingParts(context);
+        if (unwrapper != null) {
             return;
         }
         List<UnwrappedFields> pendingParts = UnwrappedFields.getPendingParts(context);

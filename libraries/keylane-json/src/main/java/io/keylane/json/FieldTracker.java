@@ -33,6 +33,16 @@ final class FieldTracker extends JsonParserDelegate {
         return parser instanceof FieldTracker tracker ? tracker : new FieldTracker(parser);
     }
 
+    /** Jackson buffers the fields for an unwrapped parameter of a constructor without the end of their object. */
+    boolean isAtEndOfObject() {
+        return hasToken(JsonToken.END_OBJECT) || !hasCurrentToken();
+    }
+
+    /** Returns whether the object at which tracking began has ended, as opposed to one within it. */
+    boolean isAtOutermostEnd() {
+        return depth == 0;
+    }
+
     /** Returns the field names of the object that the current token has ended. */
     List<String> getClosedObjectNames() {
         return names.subList(nameCount, names.size());
@@ -71,7 +81,7 @@ final class FieldTracker extends JsonParserDelegate {
                 startIndexes = Arrays.copyOf(startIndexes, 2 * depth);
             }
             startIndexes[depth++] = nameCount;
-        } else if (token == JsonToken.END_OBJECT && depth > 0) {
+        } else if ((token == JsonToken.END_OBJECT || token == null) && depth > 0) {
             removeClosedNames();
             nameCount = startIndexes[--depth];
         }

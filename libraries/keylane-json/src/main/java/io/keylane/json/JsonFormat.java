@@ -291,7 +291,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         return new String(joinLines(writeJson(value)), StandardCharsets.UTF_8);
     }
 
-    /** Accepts valid input, and the exact text that {@link #toJson} gives for a stored value, or gave in an earlier release. */
+    /** Accepts valid input, and the JSON that {@link #toJson} gives for a stored value, or gave in an earlier release. */
     @Override
     public T fromJson(String json) {
         byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
@@ -301,8 +301,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
             try {
                 T value = readValue(storedReader, new ByteReader(bytes));
                 ObjectWriter releasedWriter = objectWriter.withAttribute(ZonedPatterns.KEEPS_JACKSON_TEXT, true);
-                if (toJson(value).equals(json)
-                        || releasedWriter.writeValueAsString(value).equals(json)) {
+                if (isEquivalent(json, toJson(value)) || isEquivalent(json, releasedWriter.writeValueAsString(value))) {
                     return value;
                 }
             } catch (MalformedBytesException | IllegalArgumentException | IOException alsoRefused) {
@@ -310,6 +309,20 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
             }
             throw refusal;
         }
+    }
+
+    private boolean isEquivalent(String inputJson, String writtenJson) {
+        ObjectReader treeReader = storedReader
+                .forType(JsonNode.class)
+                .with(
+                        DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY,
+                        DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+        return inputJson.equals(writtenJson)
+                || JsonEquivalence.isEquivalent(
+                        readValue(treeReader, new ByteReader(inputJson.getBytes(StandardCharsets.UTF_8))),
+                        readValue(
+                                treeReader.without(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY),
+                                new ByteReader(writtenJson.getBytes(StandardCharsets.UTF_8))));
     }
 
     /** Returns a parser for one value per line of {@code input}. */

@@ -40,6 +40,25 @@ final class TreeKeys extends BeanSerializerModifier {
             return generator;
         }
         return new JsonGeneratorDelegate(generator, false) {
+            /** An import reads each fraction as a decimal, so a double must have the bytes of that decimal. */
+            @Override
+            public void writeNumber(double number) throws IOException {
+                if (Double.isFinite(number)) {
+                    writeNumber(BigDecimal.valueOf(number));
+                } else {
+                    super.writeNumber(number);
+                }
+            }
+
+            @Override
+            public void writeNumber(float number) throws IOException {
+                if (Float.isFinite(number)) {
+                    writeNumber(new BigDecimal(Float.toString(number)));
+                } else {
+                    super.writeNumber(number);
+                }
+            }
+
             /** Keeps one decimal place, since an integer would be read as a node that is not equal. */
             @Override
             public void writeNumber(BigDecimal number) throws IOException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonFormat.Value;
 import com.fasterxml.jackson.annotation.OptBoolean;
 import io.keylane.api.serialization.KeyFormats;
+import io.keylane.api.serialization.MalformedBytesException;
 import java.sql.Timestamp;
 import java.text.SimpleDateFormat;
 import java.util.Calendar;
@@ -103,5 +104,28 @@ class DateFractionsTest {
         assertThat(format.toJson(format.fromBytes(json.getBytes(UTF_8)))).isEqualTo(json);
         assertThatThrownBy(() -> format.fromBytes("{\"date\":\"00:05.5\"}".getBytes(UTF_8)))
                 .hasMessageContaining("3 digits");
+    }
+
+    @Test
+    void readsRewrittenExportOfEarlierRelease() {
+        record Stay(
+                @com.fasterxml.jackson.annotation.JsonFormat(pattern = "ss.SSSSSS")
+                Date time,
+
+                double rate,
+                List<String> names) {}
+        JsonFormat<Stay> format = JsonFormat.forClass(Stay.class);
+
+        assertThat(format.fromJson("{\"names\": [\"\\u00e9\"], \"rate\": 10000000, \"time\": \"20.000123\"}"))
+                .isEqualTo(new Stay(new Date(20_123), 1e7, List.of("é")));
+        assertThat(format.fromJson("{\"time\": \"20.000123\", \"rate\": 1}").time())
+                .isEqualTo(new Date(20_123));
+        assertThat(List.of(
+                        "{\"time\": \"20.123456\", \"rate\": 1}",
+                        "{\"time\": \"20.000123\"}",
+                        "{\"time\": \"20.000123\", \"rate\": 1, \"rate\": 2}",
+                        "{\"time\": \"20.000123\", \"rate\": 1, \"name\": []}"))
+                .allSatisfy(json ->
+                        assertThatThrownBy(() -> format.fromJson(json)).isInstanceOf(MalformedBytesException.class));
     }
 }

@@ -64,7 +64,7 @@ class WrittenInputTest {
         }
 
         public void setEuros(long euros) {
-            cents = 100 * euros;
+            cents = Math.multiplyExact(100, euros);
         }
 
         public void setText(String text) {
@@ -78,7 +78,51 @@ class WrittenInputTest {
         public void setFree(boolean ignored) {}
     }
 
+    record Fee(long amount, String reason) {}
+
+    record Order(
+            String cardId,
+            @JsonUnwrapped Cashback cashback,
+            @JsonUnwrapped(prefix = "fee_") Fee fee) {}
+
+    static final class Total {
+        public Long amount;
+
+        public int getAmounts() {
+            return 1;
+        }
+    }
+
+    static final class Invoice {
+        @JsonUnwrapped(prefix = "net_")
+        public Total total;
+    }
+
+    static final class Reading {
+        private long timeMillis;
+        private byte level = 100;
+
+        public long getTimeMillis() {
+            return timeMillis;
+        }
+
+        public void setTimeMillis(long timeMillis) {
+            this.timeMillis = timeMillis / 1000 * 1000;
+        }
+
+        public byte getLevel() {
+            return level;
+        }
+
+        public void setLevel(byte level) {
+            this.level = (byte) Math.max(level, 100);
+        }
+    }
+
     record Input(
+            Order order,
+            Invoice invoice,
+            Reading reading,
             Event event,
 
             @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.EXISTING_PROPERTY, property = "mti")
@@ -112,6 +156,10 @@ class WrittenInputTest {
             "price":{"quantity":1,"cents":250,"rate":0.10}    | "cents":250,"euros":2,"free":false,"quantity":1,"rate":0.10
             "price":{"quantity":1,"euros":2,"cent":1}         | "cents":200
             "prices":[{"text":"0.00","quantity":1}]           | "cents":0,"euros":0,"free":true
+            "order":{"cardId":"a","other":1}                  | "cardId":"a"
+            "order":{"cents":2,"fee_amount":3,"other":1}      | "fee_amount":3
+            "invoice":{"net_amounts":1}                       | "net_amount":null
+            "reading":{"level":1,"timeMillis":1500}           | "level":100,"timeMillis":1000
             "week":"2026-W10-1"                               | "2026-W10-1"
             """)
     void acceptsValidInput(String field, String expectedJson) {
@@ -132,6 +180,14 @@ class WrittenInputTest {
             "price":{"cents":1,"quantity":1.5}     | 'price.quantity': the value is not a valid
             "payment":{"cents":1,"x_cnets":1}      | the unknown field 'x_cnets'
             "payment":{"cents":1,"x_cents":1,"x_reson":"a"} | the unknown field 'x_reson'
+            "order":{"card_id":"a","fee_amount":1} | the unknown field 'card_id'
+            "order":{"fee_amount":1,"fee_reson":"a"} | the unknown field 'fee_reson'
+            "order":{"fee_amount":1,"Cents":1}     | the unknown field 'Cents'
+            "order":{"fee_amuont":1}               | the unknown field 'fee_amuont'
+            "order":{"fee_amount":1,"reason":"a"}  | cents': the value is missing
+            "order":{"fee_reason":"a"}             | amount': the value is missing
+            "reading":{"level":1}                  | 'reading.timeMillis': the value is missing
+            "reading":{"timeMillis":1}             | 'reading.level': the value is missing
             "weekYear":"2026-03-02"                | Y is the week-based year
             """)
     void refusesIncompleteOrChangedValue(String field, String expectedCause) {

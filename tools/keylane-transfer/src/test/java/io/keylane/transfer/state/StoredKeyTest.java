@@ -2,12 +2,14 @@ package io.keylane.transfer.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.keylane.api.serialization.KeyFormats;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
@@ -24,6 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key keeps the bytes of the release that began to store it. */
 class StoredKeyTest {
@@ -140,6 +143,30 @@ class StoredKeyTest {
                 .asString()
                 .isEqualTo(expectedJson);
         assertThat(released.toBytes(second)).asString().isEqualTo(second.toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1.0E7, 0.0001, 1.0E-10, 1.0E30, 2.5, -0.0})
+    void keepsBytesOfTreeKeyWithBinaryFloatsAcrossExport(double number) {
+        var format = JsonFormat.forClass(JsonNode.class);
+        var serializer = format.withStoredKeyFormat(format.getKeyFormat());
+        byte[] stored = serializer.toBytes(
+                JsonNodeFactory.instance.arrayNode().add(number).add((float) number));
+
+        assertThat(serializer.toBytes(format.fromJson(format.toJson(serializer.fromBytes(stored)))))
+                .isEqualTo(stored);
+    }
+
+    /** Expected to fail: a key of an earlier release keeps the notation of a double, which a tree that is read loses. */
+    @Test
+    void keepsBytesOfReleasedTreeKeyWithADoubleAcrossExport() {
+        var format = JsonFormat.forClass(JsonNode.class);
+        var released = format.withStoredKeyFormat(KeyFormats.withSecondReleaseBytes(format.getKeyFormat()));
+        byte[] stored = released.toBytes(JsonNodeFactory.instance.numberNode(1.0E7));
+        byte[] imported = released.toBytes(format.fromJson(format.toJson(released.fromBytes(stored))));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(imported).isEqualTo(stored));
     }
 
     @Test
