@@ -320,10 +320,16 @@ final class RecordMerger {
         }
     }
 
-    /** {@code delayed} is behind {@code head}, and another partition has a later record of its key. Beyond batching, that shows a misdated head. */
+    /** {@code delayed} is behind {@code head}, and another partition has a later record of its key. Beyond batching, that shows a misdated head,
+     * unless the key would have moved back to a former partition: then producers with both counts write it concurrently. */
     private boolean mayHaveHiddenPredecessor(Entry head, Entry delayed) {
-        return head.record().timestamp() - MAX_BATCHING_MILLIS
-                        <= delayed.record().timestamp()
+        int formerCount = formerCounts.get(formerCounts.size() - 1);
+        boolean isBackwardMove = formerCount == 1
+                ? isInPresentPartition(delayed.record())
+                : delayed.record().partition() >= formerCount;
+        return (isBackwardMove
+                        || head.record().timestamp() - MAX_BATCHING_MILLIS
+                                <= delayed.record().timestamp())
                 && head.isTrusted(hasOnlyDefaultPartitioners, delayed.record().timestamp())
                 && IntStream.range(0, windows.length)
                         .anyMatch(partition -> partition != head.record().partition()

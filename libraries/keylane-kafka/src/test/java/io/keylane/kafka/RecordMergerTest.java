@@ -221,6 +221,20 @@ class RecordMergerTest {
         assertKeyOrder();
     }
 
+    /** All timestamps are correct. The leader of the added partition was paused from 0 to 4200. */
+    @Test
+    void keepsOrderBehindDelayedRecordsOfKeyThatBothCountsWrite() {
+        takeSample();
+        appendRecord(0, "shared", 10);
+        IntStream.range(0, 500).forEach(index -> appendRecord(0, "other", 20 + 5L * index));
+        appendRecord(0, "card", 3000);
+        appendRecord(2, "card", 4200);
+        appendRecord(2, "shared", 5);
+        drainLogs();
+
+        assertKeyOrder("card");
+    }
+
     @Test
     void extendsWindowThatHasMostlyFutureRecords() {
         mergeKeyBehindFutureRecords(30);

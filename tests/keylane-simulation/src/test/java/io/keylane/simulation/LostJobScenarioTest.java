@@ -12,6 +12,7 @@ import io.keylane.engine.edit.StateEditor;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage;
@@ -336,6 +337,21 @@ final class LostJobScenarioTest {
         assertThat(cluster.getLeader().getStatus(null).storageNodes().get(2).diskFailure())
                 .contains("before the cluster was started again");
         assertThat(cluster.getOutputs()).isEqualTo(listCounts(30));
+    }
+
+    /** Expected to fail: a worker's directives have no history id, and it never returns to an attempt that one has ended. */
+    @Test
+    void failsToResumeWorkerAfterDirectiveOfEarlierCluster() {
+        startWorkerAndCommit();
+        cluster.simulation
+                .getNetwork()
+                .deliverMessage(
+                        "coordinator-0", "worker-0", new WorkerDirective(99, 1, 3, 0, CheckpointId.INITIAL, false));
+
+        appendRecords();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(cluster.getOutputs()).isEqualTo(listCounts(10)));
     }
 
     /** Both clusters process the same ten records. The earlier one then runs for {@code earlierSeconds}. */

@@ -49,8 +49,9 @@ final class ClusterBackups {
                 report.incarnation(),
                 List.of(),
                 report.repairedBytes(),
-                "Its data is from before the cluster was started again on empty directories. Start it on an empty"
-                        + " directory, or start the coordinators on empty ones to return to that data",
+                "Its data is from before the cluster was started again on empty directories, or the coordinators' is."
+                        + " If most storage nodes say so, start the coordinators on empty directories. Otherwise start"
+                        + " this node on an empty one",
                 report.scrub(),
                 List.of(),
                 report.diskUsage());

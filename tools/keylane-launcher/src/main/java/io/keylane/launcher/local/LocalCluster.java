@@ -343,7 +343,10 @@ public final class LocalCluster {
     private boolean adoptTemporaryNode(String nodeName) throws IOException {
         LocalNode node = readManifest().findNode(nodeName);
         boolean isAdopted = directory.isTemporary(node) && node.toProcess().isAlive();
-        directory.setTemporary(node, false);
+        // A worker makes a job run, which needs the other nodes beyond the end of any command.
+        for (LocalNode adopted : node.role() == Role.WORKER ? readManifest().nodes() : List.of(node)) {
+            directory.setTemporary(adopted, false);
+        }
         return isAdopted;
     }
 

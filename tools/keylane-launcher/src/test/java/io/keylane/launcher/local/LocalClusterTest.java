@@ -115,6 +115,17 @@ class LocalClusterTest {
     }
 
     @Test
+    void adoptsAllTemporaryNodesWhenWorkerStarts() throws IOException {
+        ProcessIdentity storage = startTemporaryProcess("storage-0");
+
+        // This installation has no program, so the worker itself does not start.
+        assertThatThrownBy(() -> cluster.startNode("worker-0")).isInstanceOf(RuntimeException.class);
+        new NodeLauncher(new Installation(directory.getRoot()), directory).launchTemporaryNodes(List::of, nodes -> {});
+
+        assertThat(storage.isAlive()).isTrue();
+    }
+
+    @Test
     void refusesToChangeWorkersOfClusterWithTemporaryNodes() throws IOException {
         startTemporaryProcess("storage-0");
 
