@@ -208,6 +208,23 @@ class BackpressureScenarioTest {
     }
 
     @Test
+    void doesNotRollBackForCheapRecordsBehindSlowTimersOfTheirKey() {
+        callTime = Duration.ofMillis(200);
+        IntStream.range(0, 30).forEach(index -> cluster.input.appendRecord(0, new Event("busy", 0, "timer:call")));
+        appendRecords(5000, "key-", "");
+        startWorkers(1);
+        cluster.commitInput();
+        advanceWatermark(TIMER_MILLIS);
+        cluster.runUntil(() -> callCount > 0);
+
+        IntStream.range(0, 500).forEach(index -> cluster.input.appendRecord(0, new Event("busy", 0, "")));
+        cluster.runUntil(() -> callCount >= 30);
+        cluster.commitInput();
+
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
+    @Test
     void doesNotRollBackForLateTimersOfOneRecord() {
         startWorkers(1);
         advanceWatermark(2 * TIMER_MILLIS);

@@ -29,6 +29,9 @@ final class KeyQueue {
     /** Whether an owner has waited for a request of one of its callbacks. */
     boolean hasDependentWait;
 
+    /** The timers that have started since the last such wait, or since they last doubled a {@link TimerQueueLimit}. */
+    long fastTimerCount;
+
     /** Whether an event-time timer of the key has been deferred, so that it may have joined a later epoch than the cursor's. */
     boolean hasDeferredEventTimer;
 
@@ -182,6 +185,7 @@ final class KeyQueue {
         }
         owner = invocation;
         startedCount++;
+        fastTimerCount += isOwnedByTimer() ? 1 : 0;
         processingTimerCount -= invocation.isProcessingTimer ? 1 : 0;
         if (invocation.timerKey != null) {
             Objects.requireNonNull(dueTimers).remove(invocation.timerKey);
@@ -200,6 +204,10 @@ final class KeyQueue {
 
     void releaseKey() {
         owner = null;
+    }
+
+    boolean isOwnedByTimer() {
+        return owner != null && (owner.timerKey != null || owner.isProcessingTimer);
     }
 
     boolean awaitsCall() {

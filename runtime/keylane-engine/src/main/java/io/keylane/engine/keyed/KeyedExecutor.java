@@ -531,6 +531,7 @@ public final class KeyedExecutor implements TimerExecutor {
             getFlow(owner).recordCall();
         }
         queue.hasDependentWait = true;
+        queue.fastTimerCount = 0;
         if (queue.getLength() >= SlowKeys.MIN_QUEUE_LENGTH) {
             listener.handleSlowRecord(owner);
         }

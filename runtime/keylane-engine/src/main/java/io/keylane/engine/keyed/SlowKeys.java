@@ -141,6 +141,10 @@ final class SlowKeys {
 
     /** Returns the overload that a new wait continues or starts, and reports one that has lasted. */
     private @Nullable Overload checkOverload(KeyQueue queue, ArrayDeque<Wait> waits) {
+        if (queue.isOwnedByTimer()) {
+            // The wait of a timer does not show that the records behind it are slow.
+            return waits.getLast().overload();
+        }
         boolean isCall = waits.getLast().isCall();
         int recordCount = countQueuedRecords(queue);
         double rateFactor = 1;

@@ -41,9 +41,6 @@ final class TimerQueueLimit {
 
     private boolean wasFullInEpoch;
 
-    /** The callbacks that fast keys have run while they had deferred timers, since the bound last doubled. */
-    private double fastTimerCount;
-
     TimerQueueLimit(KeyMonitor monitor, TimeDomain domain) {
         this.monitor = monitor;
         this.domain = domain;
@@ -71,12 +68,11 @@ final class TimerQueueLimit {
 
     /** Follows a callback of {@code queue}, which has {@code deferredTimers}. */
     void raiseBound(KeyQueue queue, SortedSet<byte[]> deferredTimers) {
+        if (queue.fastTimerCount >= maxTimerCount / 2) {
+            queue.fastTimerCount = 0;
+            maxTimerCount *= 2;
+        }
         if (!queue.hasDependentWait) {
-            if (queue.getTimerCount(domain) + deferredTimers.size() >= maxTimerCount
-                    && ++fastTimerCount >= maxTimerCount / 2) {
-                fastTimerCount = 0;
-                maxTimerCount *= 2;
-            }
             return;
         }
         double drainableCount = monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS);

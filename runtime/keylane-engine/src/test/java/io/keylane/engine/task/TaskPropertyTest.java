@@ -98,10 +98,16 @@ class TaskPropertyTest {
 
         double restartProbability = chooseOne(random, 0.0, 0.05, 0.2);
         double pauseProbability = chooseOne(random, 0.0, 0.2);
+        // A chain multiplies the timers of two operators. With the most timers and all records, one run would take
+        // minutes.
+        boolean isDenseChain = program.features().hasChainedOperator()
+                && program.maxOperationCount() * program.timerProbability() >= 3;
+        int maxRecordBound = isDenseChain ? 4 : Integer.MAX_VALUE;
         int maxStepMillis = chooseOne(random, 5, 30, 150);
         cluster.startAttempt(1 + random.nextInt(maxTaskCount));
         for (int step = 0; step < STEP_COUNT; step++) {
-            generator.appendRecords(random.nextInt(hasTimerBatches ? 2 : chooseOne(random, 2, 10, 40)));
+            generator.appendRecords(
+                    random.nextInt(hasTimerBatches ? 2 : Math.min(maxRecordBound, chooseOne(random, 2, 10, 40))));
             for (TaskHost host : cluster.getHosts()) {
                 boolean isPaused = random.nextDouble() < pauseProbability;
                 host.callTask(task -> task.setPaused(isPaused));
