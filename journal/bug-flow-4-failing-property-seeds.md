@@ -6,6 +6,6 @@
 |---|---|---|---|
 | 773188 | `OverloadException` | A key had 211 records, for the reason in the next row, and 56 timers. The detector counted both, although a rollback cannot shorten a queue of timers. | Only records count. |
 | 991093, 991228 | `OverloadException` | The harness has no input windows. The task's limit was 5 and 1 records, but other tasks had sent it 470 and 524. | The harness restarts, as a worker would: only behind an exchange, and once per keyed fragment. |
-| 991001 | No end within 30 simulated minutes | 2,806 timers and 329 records, with a budget of five pending ones, and scans of up to 60 ms that return one element each. It commits output throughout, and now ends after 29 minutes. | The test fails after 5 minutes without a callback or committed output, instead of after 30 minutes in all. |
+| 991001 | No end within 30 simulated minutes | 2,806 timers and 329 records, with a budget of five pending ones, and scans of up to 60 ms that return one element each. It commits output throughout, and now ends after 29 minutes. | The limit stays. The test now also fails after 5 minutes without a callback or committed output. |
 
-**Test.** `TaskPropertyTest.matchesSynchronousInterpreterWithSlowKey` runs the four seeds. `BackpressureScenarioTest.doesNotRollBackForLateTimersOfOneRecord` fails if timers count.
+**Test.** `TaskPropertyTest.matchesSynchronousInterpreterWithSlowKey` runs the four seeds, and only it accepts a rollback. A first version accepted one in every seed, and had no total limit; a review restored both checks. `BackpressureScenarioTest.doesNotRollBackForLateTimersOfOneRecord` fails if timers count.

@@ -36,27 +36,27 @@ class TaskPropertyTest {
     private static final int TIMER_BATCH_SIZE = 60;
     private static final int STEP_COUNT = 40;
     private static final int MAX_TASK_COUNT = 4;
-    /** The work of a seed is finite, but one scan per element of a list can make it take over 30 minutes in all. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(5);
 
     @Test
     void matchesSynchronousInterpreterOnRandomPrograms() {
-        Seeds.runSeeds(SEED_COUNT, seed -> runRandomProgram(seed, false));
+        Seeds.runSeeds(SEED_COUNT, seed -> runRandomProgram(seed, false, false));
     }
 
     @Test
     void matchesSynchronousInterpreterWithDeferredTimers() {
-        Seeds.runSeeds(TIMER_BATCH_SEED_COUNT, seed -> runRandomProgram(seed, true));
+        Seeds.runSeeds(TIMER_BATCH_SEED_COUNT, seed -> runRandomProgram(seed, true, false));
     }
 
-    /** These seeds have overloaded a slow key, or taken over 30 simulated minutes. */
+    /** These seeds have a slow key, which may cause a rollback. */
     @ParameterizedTest
     @ValueSource(longs = {773188, 991001, 991093, 991228})
     void matchesSynchronousInterpreterWithSlowKey(long seed) {
-        runRandomProgram(seed, false);
+        runRandomProgram(seed, false, true);
     }
 
-    private static void runRandomProgram(long seed, boolean hasTimerBatches) {
+    private static void runRandomProgram(long seed, boolean hasTimerBatches, boolean permitsRollback) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         Program program = hasTimerBatches
@@ -82,7 +82,9 @@ class TaskPropertyTest {
         JobModel model = new JobModel(program, generator, cluster.getPositions(), keyGroupCount);
         AtomicReference<List<Object>> lastContents = new AtomicReference<>();
 
-        restartAfterOverload(cluster, program.features().isChained());
+        if (permitsRollback) {
+            restartAfterOverload(cluster, program.features().isChained());
+        }
         cluster.setCheckpointListener(checkpoint -> {
             boolean hasOutput = checkpoint.outboxes().stream().anyMatch(outbox -> outbox.length > 0);
             if (hasOutput) {
@@ -119,8 +121,10 @@ class TaskPropertyTest {
         }
         cluster.getHosts().forEach(host -> host.callTask(task -> task.setPaused(false)));
 
+        long deadlineNanos = simulation.getNanos() + CATCH_UP_TIMEOUT.toNanos();
         while (!model.isCaughtUp()) {
-            if (simulation.getNanos() - progressNanos.get() > PROGRESS_TIMEOUT.toNanos()) {
+            if (simulation.getNanos() > deadlineNanos
+                    || simulation.getNanos() - progressNanos.get() > PROGRESS_TIMEOUT.toNanos()) {
                 throw new PromiseViolation(
                         PromiseViolation.Promise.P5, "No progress: %s %s", model.describeProgress(), cluster.limits);
             }
