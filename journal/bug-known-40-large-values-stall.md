@@ -10,3 +10,5 @@ Found by a run of `keylane chaos`; see [chaos.md](chaos.md).
 The case passed later with enough disk. It was not repeated at 24 GB. If its state itself did not fit, no replica could acknowledge, and waiting for space is the only correct behavior.
 
 **Test.** None of its own. `LogSpaceTest.trimsUnflushedLogsOfSeveralFullDisks` covers the likeliest cause.
+
+A later run of `large_values`, with three workers on four cores and enough disk, had right results, no new attempt and a longest gap of 7.6 s. The small disk was not tried again.

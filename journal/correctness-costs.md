@@ -17,3 +17,13 @@ That is a fifth of the headline's cards and 40 s instead of 67 s, with a fresh s
 The p99 was 198, 174 and 188 ms, against 185, 190 and 191 ms. The ranges overlap in each row. The storage nodes' loss fits the
 [comparison of copied runs](bug-known-1-wrong-run-reaches-all-replicas.md), but no fix was measured alone. The run has no fault, no added partition and no chained operator,
 so it does not show the costs of the merge or of flow control.
+
+The same comparison with `aed87117`, after the remaining fixes, on another machine of that kind. All six runs passed verification.
+
+| Events per CPU-second | `fe25251d` | `aed87117` | Medians |
+|---|---|---|---|
+| All nodes | 40,796 / 42,428 / 38,894 | 36,507 / 36,180 / 36,464 | -11% |
+| Workers | 75,410 / 73,645 / 68,893 | 67,165 / 66,525 / 66,964 | -9% |
+| Storage nodes | 99,419 / 112,765 / 100,767 | 88,652 / 87,847 / 89,114 | -12% |
+
+The p99 was 187, 179 and 178 ms, against 184, 185 and 176 ms. The ranges of efficiency no longer overlap. The workers' loss has not been attributed to a fix.
