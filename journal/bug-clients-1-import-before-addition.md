@@ -1,4 +1,4 @@
-# An import from before an addition reversed moved keys
+# An import from before an addition reversed moved keys (also merge-2)
 
 **Found by** a model's independent test of the clients, before the release.
 
