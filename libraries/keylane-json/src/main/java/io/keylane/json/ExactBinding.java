@@ -46,6 +46,7 @@ final class ExactBinding extends BeanDeserializerModifier {
                         .setSerializerModifier(new LegacyTimes())
                         .addDeserializer(Number.class, new UntypedNumberDeserializer()))
                 .addModule(new SimpleModule(ZonedPatterns.class.getName()).setSerializerModifier(new ZonedPatterns()))
+                .addModule(StoredKeyNumbers.createModule())
                 .addHandler(new FieldNameCheck.Collector())
                 // A lenient format reads 2026-02-31 as 2026-03-03.
                 .defaultDateFormat(new StdDateFormat().withLenient(false))
@@ -146,7 +147,13 @@ final class ExactBinding extends BeanDeserializerModifier {
             Number number = (Number) NumberDeserializers.NumberDeserializer.instance.deserialize(parser, context);
             if (text == null) {
                 return number;
+            } else if (StoredKeyNumbers.isStoredKey(context)) {
+                return StoredKeyNumbers.matchNotation(text, selectExactNumber(text, number));
             }
+            return selectExactNumber(text, number);
+        }
+
+        private static Number selectExactNumber(String text, Number number) {
             BigDecimal exact = new BigDecimal(text);
             return (Double.isFinite(number.doubleValue()) && new BigDecimal(number.toString()).compareTo(exact) == 0)
                     ? number

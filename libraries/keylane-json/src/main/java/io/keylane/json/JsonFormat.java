@@ -58,7 +58,8 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         this.valueClass = declared.valueClass;
         this.mapper = declared.mapper;
         this.objectReader = declared.objectReader;
-        this.storedReader = declared.storedReader;
+        this.storedReader =
+                readsStoredKeys ? StoredKeyNumbers.toKeyReader(declared.storedReader) : declared.storedReader;
         this.objectWriter = objectWriter;
         this.storedDecoder = storedDecoder;
     }

@@ -136,8 +136,9 @@ public final class EntryParser {
         return isExported ? declaredExpiry : lineExpiry;
     }
 
-    private static <K> byte[] serializeKey(JsonLine line, Field field, ValueJson<K> json) {
-        byte[] bytes = json.getSerializer().toBytes(line.readValue(field, json));
+    private <K> byte[] serializeKey(JsonLine line, Field field, ValueJson<K> json) {
+        byte[] storedKey = isExported ? line.findStoredKey(field, json) : null;
+        byte[] bytes = storedKey != null ? storedKey : json.getSerializer().toBytes(line.readValue(field, json));
         checkSize(field, bytes.length, Limits.MAX_KEY_BYTES);
         return bytes;
     }

@@ -122,6 +122,16 @@ public final class JsonLine {
         return json.parseValue(field.jsonName, bytes, starts[index], ends[index] - starts[index]);
     }
 
+    /** Reads {@code field} only if {@link ValueJson#findStoredKey} accepts it, and otherwise returns null. */
+    byte @Nullable [] findStoredKey(Field field, ValueJson<?> json) {
+        int index = field.ordinal();
+        byte[] key = hasField(field) ? json.findStoredKey(bytes, starts[index], ends[index] - starts[index]) : null;
+        if (key != null) {
+            useField(field);
+        }
+        return key;
+    }
+
     void requireNoOtherField() {
         if (unknownField != null || !unusedFields.isEmpty()) {
             throw new IllegalArgumentException("this kind of entry has no field '%s'"

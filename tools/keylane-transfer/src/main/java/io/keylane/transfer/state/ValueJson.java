@@ -1,5 +1,6 @@
 package io.keylane.transfer.state;
 
+import io.keylane.api.serialization.ResolvingFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
@@ -80,6 +81,7 @@ public final class ValueJson<T> {
     private final Serializer<T> portable;
 
     private final JsonComparison comparison;
+    private final boolean storesJson;
 
     public ValueJson(Serializer<T> serializer) {
         this(serializer, serializer, serializer);
@@ -110,6 +112,8 @@ public final class ValueJson<T> {
         Class<T> valueClass = declared.getValueClass();
         this.reader = valueClass == null ? null : mapper.readerFor(valueClass);
         this.comparison = new JsonComparison(declared.getFormat());
+        ResolvingFormat format = ResolvingFormat.parseFormat(declared.getFormat());
+        this.storesJson = mapping != null && format != null && format.encoding().equals("json");
     }
 
     private static boolean isDerivedFromRecord(Serializer<?> serializer) {
@@ -254,14 +258,31 @@ public final class ValueJson<T> {
                 : comparison.findChange(MAPPER.readTree(input), MAPPER.readTree(stored), name);
     }
 
+    /**
+     * Returns {@code json} if it is exactly what the serializer stores for some key, otherwise null. Parsing it as input
+     * could change the notation of a number, and so the key.
+     */
+    byte @Nullable [] findStoredKey(byte[] json, int offset, int length) {
+        if (!storesJson) {
+            return null;
+        }
+        byte[] bytes = Arrays.copyOfRange(json, offset, offset + length);
+        try {
+            return Arrays.equals(serializer.toBytes(serializer.fromBytes(bytes)), bytes) ? bytes : null;
+        } catch (MalformedBytesException | IllegalArgumentException otherJson) {
+            return null;
+        }
+    }
+
     /** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON. */
     public byte[] serializeArgument(String text) {
         if (serializer.getFormat().equals(Serializers.STRING.getFormat())) {
             return Serializers.STRING.toBytes(text);
         }
         byte[] json = text.getBytes(UTF_8);
+        byte[] storedKey = findStoredKey(json, 0, json.length);
         try {
-            return serializer.toBytes(parseValue("KEY", json, 0, json.length));
+            return storedKey != null ? storedKey : serializer.toBytes(parseValue("KEY", json, 0, json.length));
         } catch (IllegalArgumentException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }

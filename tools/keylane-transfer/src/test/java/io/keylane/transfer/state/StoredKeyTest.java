@@ -1,5 +1,13 @@
 package io.keylane.transfer.state;
 
+import io.keylane.engine.edit.ShardEntries;
+import io.keylane.protocol.EventTimeState;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.util.ArrayList;
+import java.io.StringWriter;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -157,16 +165,81 @@ class StoredKeyTest {
                 .isEqualTo(stored);
     }
 
-    /** Expected to fail: a key of an earlier release keeps the notation of a double, which a tree that is read loses. */
-    @Test
-    void keepsBytesOfReleasedTreeKeyWithADoubleAcrossExport() {
-        var format = JsonFormat.forClass(JsonNode.class);
-        var released = format.withStoredKeyFormat(KeyFormats.withSecondReleaseBytes(format.getKeyFormat()));
-        byte[] stored = released.toBytes(JsonNodeFactory.instance.numberNode(1.0E7));
-        byte[] imported = released.toBytes(format.fromJson(format.toJson(released.fromBytes(stored))));
+    @ParameterizedTest
+    @ValueSource(doubles = {1.0E7, 0.0001, 1.0E-10, 1.0E30, 2.5, -0.0, 2.0E23, 8.41E21f})
+    void keepsBytesOfReleasedTreeKeyWithADoubleAcrossExport(double number) throws IOException {
+        record Card(ObjectNode fields, ArrayNode rates) {}
+        ArrayNode rates = JsonNodeFactory.instance
+                .arrayNode()
+                .add(number)
+                .add((float) number)
+                .add(BigDecimal.valueOf(number));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(imported).isEqualTo(stored));
+        assertSameBytesAfterImport(JsonNode.class, rates.get(0), true);
+        assertSameBytesAfterImport(
+                Card.class, new Card(JsonNodeFactory.instance.objectNode().set("rates", rates), rates), true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsBytesOfUntypedDecimalInKeyAcrossExport(boolean hasReleasedBytes) throws IOException {
+        record Rate(Object first, Number second, Object third) {}
+
+        assertSameBytesAfterImport(
+                Rate.class, new Rate(new BigDecimal("1.50"), new BigDecimal("1E+3"), 1.0E7), hasReleasedBytes);
+    }
+
+    @Test
+    void parsesKeyAsInputUnlessAnExportHasItsStoredBytes() throws IOException {
+        record Rate(double typed, Object untyped) {}
+        var format = JsonFormat.forClass(Rate.class);
+        var serializer = format.withStoredKeyFormat(format.getKeyFormat());
+
+        assertThat(importKey(serializer, "{\"typed\":10000000.0,\"untyped\":1}", true))
+                .asString()
+                .isEqualTo("{\"typed\":1.0E7,\"untyped\":1}");
+        assertThat(importKey(serializer, "{\"typed\":1.0,\"untyped\":1.50}", false))
+                .asString()
+                .isEqualTo("{\"typed\":1.0,\"untyped\":1.5}");
+    }
+
+    private static <K> void assertSameBytesAfterImport(Class<K> keyClass, K key, boolean hasReleasedBytes)
+            throws IOException {
+        var format = JsonFormat.forClass(keyClass);
+        Serializer<K> serializer = format.withStoredKeyFormat(
+                hasReleasedBytes ? KeyFormats.withSecondReleaseBytes(format.getKeyFormat()) : format.getKeyFormat());
+        byte[] stored = serializer.toBytes(key);
+        var exported = new StringWriter();
+        try (JsonGenerator generator = ValueJson.MAPPER.createGenerator(exported)) {
+            generator.writeStartObject();
+            new ValueJson<>(serializer).writeField(generator, "key", stored);
+        }
+
+        String keyJson = exported.toString().replaceAll("^\\{\"key\":|}$", "");
+
+        assertThat(importKey(serializer, keyJson, true))
+                .isEqualTo(new ValueJson<>(serializer).serializeArgument(keyJson))
+                .asString()
+                .isEqualTo(new String(stored, UTF_8));
+    }
+
+    private static byte[] importKey(Serializer<?> serializer, String keyJson, boolean isExported) throws IOException {
+        var json = new ValueJson<>(serializer);
+        var schema = new StateSchema("card", "", StateSchema.Kind.TIMERS, "", "", "", State.NO_EXPIRY, false);
+        var parser = new EntryParser(
+                List.of(new StateFormat(0, schema, true, null, json, json, json)),
+                new long[1],
+                EventTimeState.INITIAL,
+                isExported);
+        byte[] bytes = ("{\"operator\":\"card\",\"processing_timer\":1,\"key\":" + keyJson + "}").getBytes(UTF_8);
+        var line = new JsonLine(bytes, bytes.length);
+        line.readNextLine();
+        var entries = new ShardEntries();
+        parser.parseEntry(line, entries);
+        List<byte[]> keys = new ArrayList<>();
+        CheckpointScanner.visitEntries(
+                entries.takeEntries().get(0), entry -> keys.add(entry.key().key()));
+        return keys.get(0);
     }
 
     @Test
