@@ -1,6 +1,5 @@
 package io.keylane.transfer.state;
 
-import io.keylane.api.serialization.ResolvingFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
@@ -21,6 +20,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.keylane.api.Limits;
 import io.keylane.api.serialization.JsonMapping;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.node.StartupException;
