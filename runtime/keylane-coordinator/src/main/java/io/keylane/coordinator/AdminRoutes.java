@@ -131,8 +131,13 @@ final class AdminRoutes {
     private <T> T callLeader(Function<Leader, T> call) throws InterruptedException {
         List<String> unansweredPeers = log.getUnansweredPeers();
         if (!unansweredPeers.isEmpty()) {
-            throw new IllegalStateException("Coordinator '%s' has started, and joins once it has reached %s"
-                    .formatted(context.getEnvironment().getEndpoint().name(), unansweredPeers));
+            String failure = log.describeFailure();
+            throw new IllegalStateException("Coordinator '%s' %s"
+                    .formatted(
+                            context.getEnvironment().getEndpoint().name(),
+                            failure.isEmpty()
+                                    ? "has started, and joins once it has reached " + unansweredPeers
+                                    : failure));
         }
         return awaitResult(CompletableFuture.supplyAsync(
                 () -> call.apply(coordinator.getLeader()),

@@ -4,6 +4,7 @@ import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.Command;
+import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -81,6 +82,9 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     public void handleMessage(String senderName, Message message) {
         receivedMessageCount.incrementAndGet();
         leadership.handleMessage(senderName, message);
+        if (message instanceof StorageReport report) {
+            log.recordStorageHistory(senderName, report.findHistoryId());
+        }
         if (leader != null) {
             leader.handleMessage(senderName, message);
         }

@@ -13,6 +13,7 @@ import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage;
@@ -339,19 +340,38 @@ final class LostJobScenarioTest {
         assertThat(cluster.getOutputs()).isEqualTo(listCounts(30));
     }
 
-    /** Expected to fail: a worker's directives have no history id, and it never returns to an attempt that one has ended. */
-    @Test
-    void failsToResumeWorkerAfterDirectiveOfEarlierCluster() {
+    @ParameterizedTest(name = "hasAttempt={0}")
+    @ValueSource(booleans = {true, false})
+    void resumesWorkerAfterDirectiveOfEarlierCluster(boolean hasAttempt) {
         startWorkerAndCommit();
-        cluster.simulation
-                .getNetwork()
-                .deliverMessage(
-                        "coordinator-0", "worker-0", new WorkerDirective(99, 1, 3, 0, CheckpointId.INITIAL, false));
+        if (!hasAttempt) {
+            cluster.startWorker("worker-0", WORKER);
+        }
+        deliverDirectiveOfEarlierCluster(3, CheckpointId.INITIAL);
 
         appendRecords();
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(cluster.getOutputs()).isEqualTo(listCounts(10)));
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(10));
+    }
+
+    @Test
+    void publishesNothingForCheckpointOfEarlierCluster() {
+        startWorkerAndCommit();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor((sender, receiver, message) -> message instanceof WorkerReport ? null : message);
+        cluster.input.appendRecord(0, new Event("key", 0, ""));
+        cluster.simulation.runFor(Duration.ofMillis(500));
+
+        deliverDirectiveOfEarlierCluster(1, new CheckpointId(1, 1000));
+        cluster.simulation.runFor(Duration.ofMillis(500));
+
+        assertThat(cluster.getOutputs()).isEmpty();
+    }
+
+    private void deliverDirectiveOfEarlierCluster(int attempt, CheckpointId completed) {
+        var directive = new WorkerDirective(99, 1, attempt, 0, completed, false, 7, "earlier");
+        cluster.simulation.getNetwork().deliverMessage("coordinator-0", "worker-0", directive);
     }
 
     /** Both clusters process the same ten records. The earlier one then runs for {@code earlierSeconds}. */

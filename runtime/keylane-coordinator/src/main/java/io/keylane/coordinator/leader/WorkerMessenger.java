@@ -79,6 +79,8 @@ final class WorkerMessenger {
                         job == null ? 0 : job.attempt().number(),
                         progress.triggeredEpoch(),
                         job == null ? CheckpointId.INITIAL : job.getCompleted(),
-                        progress.areSourcesPaused()));
+                        progress.areSourcesPaused(),
+                        context.state.getIdentity().historyId(),
+                        job == null ? "" : job.instanceId()));
     }
 }

@@ -42,6 +42,9 @@ public interface ReplicatedLog {
     /** Tells the log to which cluster history its applied commands belong, or 0. Does not block. */
     default void recordHistory(long historyId) {}
 
+    /** Tells the log to which cluster history the data of a storage node belongs, or 0. Does not block. */
+    default void recordStorageHistory(String nodeName, long historyId) {}
+
     /** Returns the other coordinators. */
     default List<String> getPeerNames() {
         return List.of();

@@ -48,6 +48,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             OverlappingFileLockException.class,
             VirtualMachineError.class);
 
+    /** The storage nodes that report first may be the few with data of another history. */
+    private static final int OUTVOTED_ROUND_COUNT = 5;
+
     private final Environment environment;
     private final List<String> peerNames;
     private final Path directory;
@@ -204,7 +207,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         List<String> peers = guard.getConflictingPeers();
         return peers.isEmpty()
                 ? ""
-                : "has a log from another history of the cluster than %s. Start those with the unwanted one on empty directories"
+                : "has a log from another history of the cluster than %s. Start the storage nodes, whose data decides, or start the coordinators with the unwanted one on empty directories"
                         .formatted(peers);
     }
 
@@ -220,6 +223,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 }
             });
         }
+    }
+
+    @Override
+    public void recordStorageHistory(String nodeName, long historyId) {
+        guard.recordStorageHistory(nodeName, historyId);
     }
 
     /** Returns the peers whose terms this coordinator still needs before it may catch up. */
@@ -284,7 +292,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void queryPeers() {
-        while (server != null && !guard.getUnansweredPeers().isEmpty()) {
+        int outvotedRoundCount = 0;
+        while (server != null && !guard.isVerified()) {
             for (String peerName : guard.getUnansweredPeers()) {
                 try {
                     byte[] reply = channel.callPeer(peerName, RaftChannel.CallType.GET_LOG_END, new byte[0]);
@@ -297,9 +306,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                             e.getMessage());
                 }
             }
-            if (guard.isOutvoted() && guard.getHistoryId() != 0) {
+            outvotedRoundCount = guard.isOutvoted() ? outvotedRoundCount + 1 : 0;
+            if (outvotedRoundCount >= OUTVOTED_ROUND_COUNT) {
                 replaceLogOfOtherHistory();
-            } else if (!guard.getConflictingPeers().isEmpty()) {
+            } else if (guard.getUnansweredPeers().isEmpty() || guard.hasHistoryConflict()) {
                 LockSupport.parkNanos(settings.electionTimeout().toNanos());
             }
         }
@@ -326,7 +336,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Files.move(directory, otherDirectory);
             startServer();
             LOG.error(
-                    "Both peers have another history of the cluster; moved the log to '{}' to copy theirs",
+                    "A peer and the storage nodes have another history of the cluster; moved the log to '{}' to copy the peer's",
                     otherDirectory);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

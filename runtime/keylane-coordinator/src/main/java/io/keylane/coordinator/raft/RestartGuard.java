@@ -1,10 +1,11 @@
 package io.keylane.coordinator.raft;
 
+import io.keylane.protocol.Placement;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,24 +31,31 @@ final class RestartGuard {
 
     private static final Logger LOG = LoggerFactory.getLogger(RestartGuard.class);
 
-    private final Set<String> unansweredPeers;
-    private long requiredTerm;
-    private TermIndex requiredEntry = TermIndex.INITIAL_VALUE;
+    private final List<String> peerNames;
+
+    /** The last answer of each peer. A later one counts as if this coordinator had started later. */
+    private final Map<String, LogEnd> answers = new TreeMap<>();
+
+    /** The history that each storage node has last reported for its data, or 0. */
+    private final Map<String, Long> storageHistories = new TreeMap<>();
+
     private boolean isVerified;
     private long historyId;
-    /** The histories of the peers whose last answer was about another one. */
-    private final Map<String, Long> conflictingPeers = new TreeMap<>();
 
     RestartGuard(List<String> peerNames) {
-        this.unansweredPeers = new TreeSet<>(peerNames);
+        this.peerNames = peerNames.stream().sorted().toList();
     }
 
     synchronized boolean isVerified() {
         return isVerified;
     }
 
+    /** Terms and indexes start again in each history, so no answer counts while the three logs have several. */
     synchronized List<String> getUnansweredPeers() {
-        return isVerified ? List.of() : List.copyOf(unansweredPeers);
+        boolean hasConflict = hasHistoryConflict();
+        return peerNames.stream()
+                .filter(name -> !isVerified && (hasConflict || !answers.containsKey(name)))
+                .toList();
     }
 
     synchronized long getHistoryId() {
@@ -58,45 +66,55 @@ final class RestartGuard {
         historyId = newHistoryId;
     }
 
+    synchronized void recordStorageHistory(String nodeName, long storageHistoryId) {
+        storageHistories.put(nodeName, storageHistoryId);
+    }
+
     synchronized boolean isOtherHistory(long peerHistoryId) {
         return historyId != 0 && peerHistoryId != 0 && peerHistoryId != historyId;
     }
 
     /** Returns the peers whose last answer was about another cluster history. */
     synchronized List<String> getConflictingPeers() {
-        return List.copyOf(conflictingPeers.keySet());
+        return answers.keySet().stream()
+                .filter(name -> !isVerified && isOtherHistory(answers.get(name).historyId()))
+                .toList();
     }
 
-    /** Returns whether both peers have the same history, and this log another. */
+    /**
+     * Returns whether a peer's log has another history, which most storage nodes that have one share, and at least two.
+     * The number of coordinators does not count, since a log is of no use without the data of its history.
+     */
     synchronized boolean isOutvoted() {
-        return conflictingPeers.size() > 1
-                && Set.copyOf(conflictingPeers.values()).size() == 1;
+        List<Long> reported =
+                storageHistories.values().stream().filter(id -> id != 0).toList();
+        int requiredCount = Math.max(Placement.WRITE_QUORUM, reported.size() / 2 + 1);
+        return !isVerified
+                && answers.values().stream()
+                        .map(LogEnd::historyId)
+                        .anyMatch(id -> isOtherHistory(id) && Collections.frequency(reported, id) >= requiredCount);
     }
 
-    /** Terms and indexes start again in each history, so an answer about another one does not count. */
     synchronized void recordLogEnd(String peerName, LogEnd logEnd) {
-        if (isOtherHistory(logEnd.historyId())) {
-            if (conflictingPeers.put(peerName, logEnd.historyId()) == null) {
-                LOG.error("Not joining: the log of coordinator '{}' is from another history of the cluster", peerName);
-            }
-            return;
-        }
-        conflictingPeers.remove(peerName);
-        unansweredPeers.remove(peerName);
-        requiredTerm = Math.max(requiredTerm, logEnd.term());
-        TermIndex lastEntry = TermIndex.valueOf(logEnd.lastEntryTerm(), logEnd.lastEntryIndex());
-        if (lastEntry.compareTo(requiredEntry) > 0) {
-            requiredEntry = lastEntry;
+        LogEnd former = answers.put(peerName, logEnd);
+        if (isOtherHistory(logEnd.historyId()) && (former == null || former.historyId() != logEnd.historyId())) {
+            LOG.error("Not joining: the log of coordinator '{}' is from another history of the cluster", peerName);
         }
     }
 
     synchronized boolean permitsLeader(long leaderTerm) {
-        return isVerified || (unansweredPeers.isEmpty() && leaderTerm >= requiredTerm);
+        return isVerified
+                || (getUnansweredPeers().isEmpty()
+                        && answers.values().stream().allMatch(answer -> leaderTerm >= answer.term()));
     }
 
     /** Records that the durable log equals that of a permitted leader through {@code matchedEntry}. */
     synchronized void recordMatch(long leaderTerm, TermIndex matchedEntry) {
-        if (matchedEntry.getTerm() == leaderTerm && matchedEntry.compareTo(requiredEntry) >= 0) {
+        if (!isVerified
+                && matchedEntry.getTerm() == leaderTerm
+                && answers.values().stream()
+                        .map(answer -> TermIndex.valueOf(answer.lastEntryTerm(), answer.lastEntryIndex()))
+                        .allMatch(lastEntry -> matchedEntry.compareTo(lastEntry) >= 0)) {
             markVerified();
         }
     }
@@ -106,5 +124,15 @@ final class RestartGuard {
             LOG.info("This coordinator's log is up to date, and its vote counts");
         }
         isVerified = true;
+    }
+
+    synchronized boolean hasHistoryConflict() {
+        return LongStream.concat(
+                                LongStream.of(historyId),
+                                answers.values().stream().mapToLong(LogEnd::historyId))
+                        .filter(id -> id != 0)
+                        .distinct()
+                        .count()
+                > 1;
     }
 }

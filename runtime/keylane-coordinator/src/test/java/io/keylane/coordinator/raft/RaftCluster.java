@@ -122,6 +122,14 @@ final class RaftCluster implements AutoCloseable {
                         () -> Files.exists(getDirectory(name).resolve("history-" + historyId))));
     }
 
+    /** Reports to each running node that two storage nodes have data of {@code historyId}. */
+    void reportStorageHistory(long historyId) {
+        for (Node node : nodes.values()) {
+            node.log.recordStorageHistory("storage-0", historyId);
+            node.log.recordStorageHistory("storage-1", historyId);
+        }
+    }
+
     boolean isVerified(String name) {
         return nodes.get(name).log.isVerified();
     }

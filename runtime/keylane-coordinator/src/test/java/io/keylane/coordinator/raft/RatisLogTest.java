@@ -303,8 +303,11 @@ final class RatisLogTest {
         }
     }
 
-    @Test
-    void replacesLongerLogOfEarlierHistoryByThatOfPeers() throws IOException {
+    /** The leader returns to its earlier log. One follower restarts on {@code followerLog}, or with its current one runs on. */
+    @ParameterizedTest
+    @CsvSource({"current,false", "earlier,false", "earlier,true", "empty,true"})
+    void replacesLongerLogOfEarlierHistoryByThatOfPeers(String followerLog, boolean restartsThirdNode)
+            throws IOException {
         cluster.commitCommands(30);
         cluster.recordHistory(1);
         for (String name : RaftCluster.NAMES) {
@@ -314,18 +317,33 @@ final class RatisLogTest {
         cluster.startAll();
         List<String> committed = cluster.commitCommands(2);
         cluster.recordHistory(2);
-        String name = cluster.waitForLeader();
+        cluster.waitForConvergence();
+        findRoles();
 
-        cluster.stopNode(name);
-        Files.move(cluster.getDirectory(name), directory.resolve("current"));
-        Files.move(directory.resolve("earlier-" + name), cluster.getDirectory(name));
-        cluster.startNode(name);
-        RaftCluster.waitUntil("the node has joined", () -> cluster.isVerified(name));
+        restartOnLog(leader, "earlier");
+        if (!followerLog.equals("current")) {
+            restartOnLog(follower, followerLog);
+        }
+        if (restartsThirdNode) {
+            cluster.stopNode(otherFollower);
+            cluster.startNode(otherFollower);
+        }
+        cluster.reportStorageHistory(2);
+        RaftCluster.waitUntil("the node has joined", () -> cluster.isVerified(leader));
 
         assertThat(cluster.waitForConvergence()).startsWith(committed.toArray(String[]::new));
-        try (Stream<Path> paths = Files.list(directory)) {
-            assertThat(paths).anyMatch(path -> path.getFileName().toString().startsWith(name + "-other-history-"));
+        assertThat(directory)
+                .isDirectoryContaining("glob:**/" + leader + "-other-history-*")
+                .isDirectoryNotContaining("glob:**/" + otherFollower + "-other-history-*");
+    }
+
+    private void restartOnLog(String name, String log) throws IOException {
+        cluster.stopNode(name);
+        Files.move(cluster.getDirectory(name), directory.resolve("current-" + name));
+        if (log.equals("earlier")) {
+            Files.move(directory.resolve("earlier-" + name), cluster.getDirectory(name));
         }
+        cluster.startNode(name);
     }
 
     @Test

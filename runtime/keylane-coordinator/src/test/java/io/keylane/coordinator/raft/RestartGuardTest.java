@@ -28,4 +28,34 @@ final class RestartGuardTest {
         guard.recordMatch(3, TermIndex.valueOf(3, 10));
         assertThat(guard.isVerified()).isTrue();
     }
+
+    @Test
+    void isOutvotedOnlyByMostStorageNodes() {
+        guard.setHistoryId(2);
+        guard.recordLogEnd("a", new RestartGuard.LogEnd(9, 9, 90, 1));
+        guard.recordLogEnd("b", new RestartGuard.LogEnd(9, 9, 90, 1));
+        guard.recordStorageHistory("storage-0", 1);
+        assertThat(guard.isOutvoted()).isFalse();
+
+        guard.recordStorageHistory("storage-1", 1);
+        guard.recordStorageHistory("storage-2", 2);
+        assertThat(guard.isOutvoted()).isTrue();
+
+        guard.recordStorageHistory("storage-3", 2);
+        assertThat(guard.isOutvoted()).isFalse();
+    }
+
+    @Test
+    void asksBothPeersAgainUntilAllLogsHaveOneHistory() {
+        guard.recordLogEnd("a", new RestartGuard.LogEnd(9, 9, 90, 1));
+        guard.recordLogEnd("b", new RestartGuard.LogEnd(3, 3, 8, 2));
+        assertThat(guard.getUnansweredPeers()).containsExactly("a", "b");
+        assertThat(guard.permitsLeader(9)).isFalse();
+
+        guard.recordLogEnd("a", new RestartGuard.LogEnd(0, 0, -1, 0));
+        assertThat(guard.permitsLeader(3)).isTrue();
+
+        guard.setHistoryId(1);
+        assertThat(guard.getUnansweredPeers()).containsExactly("a", "b");
+    }
 }

@@ -62,6 +62,10 @@ public final class Worker implements MessageHandler {
     private @Nullable EventLoop discoveryLoop;
     private int lastAssignedAttempt;
     private int highestKnownAttempt;
+    /** With {@link #jobInstanceId}, the origin of {@link #highestKnownAttempt}. */
+    private long historyId;
+
+    private String jobInstanceId = "";
     private int closingTaskCount;
 
     /** Counted in heartbeats, so that a pause of the process does not count. */
@@ -229,6 +233,17 @@ public final class Worker implements MessageHandler {
 
     private void handleDirective(String senderName, ControlMessage.WorkerDirective directive) {
         ControlMessage.WorkerDirective newest = link.recordDirective(senderName, directive);
+        // A restored job may get a new history, and an import gives a history a new job instance.
+        if (directive.historyId() != historyId && !directive.jobInstanceId().equals(jobInstanceId)) {
+            if (attempt != null) {
+                // Its attempts and checkpoints are those of another job. Only an assignment shows that storage agrees.
+                return;
+            }
+            highestKnownAttempt = lastAssignedAttempt;
+            endAttempt();
+        }
+        historyId = directive.historyId();
+        jobInstanceId = directive.jobInstanceId();
         if (directive.attempt() > highestKnownAttempt) {
             highestKnownAttempt = directive.attempt();
             earlyFrames.removeIf(frame -> frame.sender().attempt() < highestKnownAttempt);
@@ -246,6 +261,7 @@ public final class Worker implements MessageHandler {
         }
         lastAssignedAttempt = assignment.attempt();
         highestKnownAttempt = assignment.attempt();
+        jobInstanceId = assignment.jobInstanceId();
         endAttempt();
         int workerIndex = findWorkerIndex(assignment);
         if (workerIndex < 0) {
@@ -282,7 +298,9 @@ public final class Worker implements MessageHandler {
         membership.markWarm();
         newAttempt.start();
         ControlMessage.WorkerDirective newestDirective = link.findNewestDirective();
-        if (newestDirective != null && newestDirective.attempt() == assignment.attempt()) {
+        if (newestDirective != null
+                && newestDirective.attempt() == assignment.attempt()
+                && newestDirective.jobInstanceId().equals(jobInstanceId)) {
             newAttempt.applyDirective(newestDirective, newestDirective.isStopping());
         }
         if (closingTaskCount == 0) {

@@ -95,7 +95,14 @@ final class ScriptedCoordinator implements MessageHandler {
                 sendMessage(
                         senderName,
                         new ControlMessage.WorkerDirective(
-                                1, sequenceNumber++, assignment.attempt(), triggeredEpoch, completed, isStopping));
+                                1,
+                                sequenceNumber++,
+                                assignment.attempt(),
+                                triggeredEpoch,
+                                completed,
+                                isStopping,
+                                0,
+                                assignment.jobInstanceId()));
                 sendMessage(senderName, assignment);
             }
         }

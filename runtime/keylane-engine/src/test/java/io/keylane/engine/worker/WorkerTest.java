@@ -169,7 +169,7 @@ class WorkerTest {
         takeCheckpoint();
         job.appendRecords(10);
         coordinator.sendMessage(
-                "worker-0", new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false));
+                "worker-0", new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false, 0, ""));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);

@@ -275,6 +275,8 @@ public sealed interface ControlMessage extends Message {
      * @param completed the last completed checkpoint
      * @param isStopping whether sources pause, for the last checkpoint; taken from the directive with the highest term
      *     and sequence number
+     * @param historyId as in a {@link StorageDirective}; attempts start again in each history
+     * @param jobInstanceId empty if the job does not exist
      */
     record WorkerDirective(
             long term,
@@ -282,7 +284,9 @@ public sealed interface ControlMessage extends Message {
             int attempt,
             long triggeredEpoch,
             CheckpointId completed,
-            boolean isStopping)
+            boolean isStopping,
+            long historyId,
+            String jobInstanceId)
             implements ControlMessage {}
 
     /**
@@ -317,7 +321,16 @@ public sealed interface ControlMessage extends Message {
             ScrubReport scrub,
             List<BackupMessage.BackupPosition> backups,
             DiskUsage diskUsage)
-            implements ControlMessage {}
+            implements ControlMessage {
+        /** Returns the cluster history of the node's data, or 0. The backup with the job id 0 has it as its revision. */
+        public long findHistoryId() {
+            return backups.stream()
+                    .filter(position -> position.jobId() == 0)
+                    .mapToLong(BackupMessage.BackupPosition::revision)
+                    .findFirst()
+                    .orElse(0);
+        }
+    }
 
     /**
      * The scrub of one storage node, since its process started.
