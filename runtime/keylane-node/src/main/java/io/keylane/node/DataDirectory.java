@@ -26,7 +26,11 @@ final class DataDirectory implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String LOCK_FILE = "node.lock";
-    private static final String FORMAT_VERSION = "1";
+    /** Grows with any format in the directory, so that an earlier release refuses it before it changes a file. */
+    private static final String FORMAT_VERSION = "2";
+
+    private static final String FORMER_FORMAT_VERSION = "1";
+    private static final String VERSION_PROPERTY = "format-version";
     private static final String CHECKSUM_PREFIX = "crc32c=";
 
     private final FileChannel lockChannel;
@@ -38,7 +42,7 @@ final class DataDirectory implements AutoCloseable {
     /** Creates the directory and its identity file if they are missing. Failures are {@link StartupException}s. */
     static DataDirectory open(Path directory, String clusterId, String roleName, String nodeName) {
         Map<String, String> identity = new LinkedHashMap<>();
-        identity.put("format-version", FORMAT_VERSION);
+        identity.put(VERSION_PROPERTY, FORMAT_VERSION);
         identity.put("cluster-id", clusterId);
         identity.put("node-name", nodeName);
         identity.put("role", roleName);
@@ -84,12 +88,18 @@ final class DataDirectory implements AutoCloseable {
     /** One intact copy of the identity restores the other. */
     private static void checkIdentity(Path directory, Map<String, String> expectedIdentity) throws IOException {
         List<Path> unusableCopies = new ArrayList<>();
+        List<Path> formerCopies = new ArrayList<>();
         for (String name : IDENTITY_COPIES) {
             Path file = directory.resolve(name);
             String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
             String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_PREFIX)));
             if (text.equals(appendChecksum(body))) {
-                compareIdentity(directory, body, expectedIdentity);
+                Properties identity = new Properties();
+                identity.load(new StringReader(body));
+                if (identity.replace(VERSION_PROPERTY, FORMER_FORMAT_VERSION, FORMAT_VERSION)) {
+                    formerCopies.add(file);
+                }
+                compareIdentity(directory, identity, expectedIdentity);
             } else {
                 unusableCopies.add(file);
             }
@@ -98,15 +108,12 @@ final class DataDirectory implements AutoCloseable {
                 && unusableCopies.stream().anyMatch(Files::exists)) {
             moveContentAside(directory);
         }
-        for (Path file : unusableCopies) {
+        for (Path file : Stream.concat(unusableCopies.stream(), formerCopies.stream()).toList()) {
             writeIdentity(file, expectedIdentity);
         }
     }
 
-    private static void compareIdentity(Path directory, String body, Map<String, String> expectedIdentity)
-            throws IOException {
-        Properties identity = new Properties();
-        identity.load(new StringReader(body));
+    private static void compareIdentity(Path directory, Properties identity, Map<String, String> expectedIdentity) {
         expectedIdentity.forEach((name, expected) -> {
             if (!expected.equals(identity.getProperty(name))) {
                 throw new StartupException(
@@ -141,7 +148,7 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static String appendChecksum(String body) {
+    static String appendChecksum(String body) {
         CRC32C checksum = new CRC32C();
         checksum.update(body.getBytes(StandardCharsets.ISO_8859_1));
         return "%s%s%08x\n".formatted(body, CHECKSUM_PREFIX, checksum.getValue());

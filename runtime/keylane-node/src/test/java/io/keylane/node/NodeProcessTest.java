@@ -324,6 +324,24 @@ class NodeProcessTest {
     }
 
     @Test
+    void raisesFormatVersionOfDirectoryOfEarlierRelease() throws IOException {
+        startNode().close();
+        Path dataFile = Files.writeString(directory.resolve("data/log"), "entries");
+        for (String name : DataDirectory.IDENTITY_COPIES) {
+            Path file = directory.resolve("data").resolve(name);
+            String body = Files.readString(file).replaceAll("version=\\d+", "version=1").replaceAll("crc32c=.*\n", "");
+            Files.writeString(file, DataDirectory.appendChecksum(body));
+        }
+
+        startNode().close();
+
+        assertThat(dataFile).exists();
+        for (String name : DataDirectory.IDENTITY_COPIES) {
+            assertThat(directory.resolve("data").resolve(name)).content().contains("format-version=2\n");
+        }
+    }
+
+    @Test
     void refusesToStartWithCorruptIdentityAndNoSpaceForOldContent() throws IOException {
         startNode().close();
         Path dataFile = directory.resolve("data/log");

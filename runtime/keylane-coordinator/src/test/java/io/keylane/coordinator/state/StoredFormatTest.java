@@ -24,6 +24,16 @@ final class StoredFormatTest {
         RecordedLayout.assertCompatible("stored-layout.txt", layout);
     }
 
+    @Test
+    void readsVersion2AndWritesVersionThatItsReleaseRefuses() {
+        var command = new Command("job", 7, new Change.DeleteJob());
+        byte[] bytes = command.toBytes();
+        assertThat(bytes[0]).isEqualTo((byte) 3);
+
+        bytes[0] = 2;
+        assertThat(Command.fromBytes(bytes)).isEqualTo(command);
+    }
+
     /** Release 0.1.0 wrote the file: one value of each stored type, as bytes and as JSON. */
     @ParameterizedTest(name = "{0}")
     @CsvFileSource(
