@@ -1,18 +1,24 @@
-# A restore that is discarded after it has retired the original job still counts as its successor (open)
+# A restore that was discarded after it had retired the original job still counted as its successor
 
-Found by a model's reading of the code, in an independent test of the operator's tools.
+**Found by** a model's reading of the code, in an independent test of the operator's tools.
 
-**Symptom.** A restore fails between its markers in the destination and its last commit. The original job cannot publish again. After `discard-import`, the next restore is refused as "already continued".
+**Symptom.** A restore failed between its markers in the destination and its last commit. After `discard-import`, the next restore was refused as "already continued", although nothing had been published.
 
-**Cause.** The destination and the coordinators' log have no common transaction. Nothing is lost or repeated: the repeated command finishes the restore, and after a discard `--repeat-output` repeats nothing, since neither job has published.
+**Cause.** The destination and the coordinators' log have no common transaction, and only the log knew that the marker's job would never run.
+
+**Fix.** The log keeps the instance ids of the last 64 discarded imports, and a restore ignores their markers. A marker that has retired a stream still bounds the original's output by its own savepoint, so an earlier savepoint is refused.
+A reservation may overwrite that of a job which did run. It is then stored with an inverted id, which matches no discarded import.
+
+**Limits.** The original job stays retired, and a restore continues it. Another cluster does not know the ids, and still refuses.
 
 **Designs that were rejected, none of them implemented.**
 
 - Commit first and retire afterwards: a crash in between lets both jobs publish.
-- Ignore a marker whose successor has no streams: a finished restore in another cluster has none either until its workers start. The marker holds half of the successor's id, so it cannot be fenced.
+- Ignore a marker whose successor has no streams: a finished restore in another cluster has none either until its workers start.
 - Derive the successor's id from the cluster and the savepoint: a restored job that was deleted would then be continued twice.
-- Remove the markers in `discard-import`: they have overwritten the original's progress, and that command loads no job and so has no destination. A marker that keeps the progress could fix it, with a new format.
+- Remove the markers in `discard-import`: they have overwritten the original's progress, and that command loads no job and so has no destination.
+- Give the next import the discarded id: after a log loss, two jobs could get one id.
 
-**Change.** A command that fails in this step no longer claims that nothing has changed, and says to repeat it.
+**Tests.** `ImportGuardTest.acceptsRestoreAfterDiscardedOneThatRetiredOriginal`, the two tests after it, and `ClusterStateTest.listsDiscardedImportsButNoDeletedJob`.
 
-**Test.** `ImportGuardTest.acceptsRestoreAfterDiscardedOneThatRetiredOriginal`, expected to fail.
+**Cost.** Up to 2.5 KB in the coordinators' snapshot.

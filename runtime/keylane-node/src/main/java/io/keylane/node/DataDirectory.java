@@ -108,7 +108,8 @@ final class DataDirectory implements AutoCloseable {
                 && unusableCopies.stream().anyMatch(Files::exists)) {
             moveContentAside(directory);
         }
-        for (Path file : Stream.concat(unusableCopies.stream(), formerCopies.stream()).toList()) {
+        for (Path file :
+                Stream.concat(unusableCopies.stream(), formerCopies.stream()).toList()) {
             writeIdentity(file, expectedIdentity);
         }
     }

@@ -329,7 +329,9 @@ class NodeProcessTest {
         Path dataFile = Files.writeString(directory.resolve("data/log"), "entries");
         for (String name : DataDirectory.IDENTITY_COPIES) {
             Path file = directory.resolve("data").resolve(name);
-            String body = Files.readString(file).replaceAll("version=\\d+", "version=1").replaceAll("crc32c=.*\n", "");
+            String body = Files.readString(file)
+                    .replaceAll("version=\\d+", "version=1")
+                    .replaceAll("crc32c=.*\n", "");
             Files.writeString(file, DataDirectory.appendChecksum(body));
         }
 

@@ -12,6 +12,7 @@ import java.util.List;
  * @param lastOutputEpoch its last epoch that may have output, or 0
  * @param pendingEpochs for each stream, its last epoch whose output may be unpublished, or 0; empty if none has one
  * @param isLogLost whether the job has gone further than these values say
+ * @param discardedInstanceIds those of the cluster's last imports that were discarded
  */
 public record OutputResponse(
         String instanceId,
@@ -22,7 +23,22 @@ public record OutputResponse(
         long publishedEpoch,
         List<Long> pendingEpochs,
         boolean isImported,
-        boolean isLogLost) {
+        boolean isLogLost,
+        List<String> discardedInstanceIds) {
     public static final OutputResponse NO_JOB =
-            new OutputResponse("", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of(), false, false);
+            new OutputResponse("", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of(), false, false, List.of());
+
+    public OutputResponse withDiscardedInstanceIds(List<String> instanceIds) {
+        return new OutputResponse(
+                instanceId,
+                streamCount,
+                checkpoint,
+                positions,
+                lastOutputEpoch,
+                publishedEpoch,
+                pendingEpochs,
+                isImported,
+                isLogLost,
+                instanceIds);
+    }
 }

@@ -261,9 +261,10 @@ public final class Leader implements MessageHandler {
                 || (controller != null && job != null && controller.backups.isRestoring(job))) {
             throw new IllegalStateException("The coordinators are restoring lost log entries from the storage nodes");
         }
-        return controller == null || job == null
+        OutputResponse output = controller == null || job == null
                 ? OutputResponse.NO_JOB
                 : StatusReporter.describeOutput(controller, job);
+        return output.withDiscardedInstanceIds(context.state.listDiscardedInstanceIds());
     }
 
     /** Makes the job skip one source record, and restarts it if it runs or has failed. */

@@ -140,7 +140,8 @@ final class StatusReporter {
                         : publishedEpoch,
                 pendingEpochs,
                 job.isImported(),
-                job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST);
+                job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST,
+                List.of());
     }
 
     private Condition findCondition(

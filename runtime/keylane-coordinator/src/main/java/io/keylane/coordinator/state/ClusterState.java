@@ -6,8 +6,10 @@ import io.keylane.coordinator.state.ClusterRecord.KnownJob;
 import io.keylane.coordinator.state.ClusterRecord.LogIdentity;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.NodeEndpoint;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,13 +65,17 @@ public final class ClusterState {
             @Nullable SavepointRegistry savepoints,
             @Nullable LogIdentity identity,
             List<KnownJob> lostJobs,
-            Map<String, String> zonesByNode) {}
+            Map<String, String> zonesByNode,
+            List<String> discardedInstanceIds) {}
+
+    private static final int MAX_DISCARDED_INSTANCE_COUNT = 64;
 
     private final Map<String, JobRecord> jobs = new TreeMap<>();
     private final Map<String, CheckpointHistory> histories = new HashMap<>();
 
     private final Map<String, Integer> retiredAttempts = new TreeMap<>();
     private final Map<String, String> zonesByNode = new TreeMap<>();
+    private final Deque<String> discardedInstanceIds = new ArrayDeque<>();
     private StorageMembership storageMembership = StorageMembership.INITIAL;
     private SavepointRegistry savepoints = SavepointRegistry.EMPTY;
     private JobIds jobIds = new JobIds(0, List.of());
@@ -149,6 +155,11 @@ public final class ClusterState {
         return retiredAttempts.getOrDefault(jobName, 0);
     }
 
+    /** Returns the instances of the last imports that were deleted unfinished, and so have published nothing. */
+    public List<String> listDiscardedInstanceIds() {
+        return List.copyOf(discardedInstanceIds);
+    }
+
     public CheckpointHistory getHistory(String jobName) {
         return histories.getOrDefault(jobName, new CheckpointHistory());
     }
@@ -208,9 +219,11 @@ public final class ClusterState {
         if (command.change() instanceof Change.FinishImport finish) {
             return finishImport(job, finish);
         } else if (command.change() instanceof Change.ReplaceImport replacement) {
+            recordDiscard(job);
             removeJob(jobName);
             createJob(jobName, replacement.creation());
         } else if (command.change() instanceof Change.DeleteJob) {
+            recordDiscard(job);
             removeJob(jobName);
             jobIds.deletePredecessors(jobName, Integer.MAX_VALUE);
         } else {
@@ -233,7 +246,8 @@ public final class ClusterState {
                 savepoints,
                 identity,
                 listLostJobs(),
-                zonesByNode));
+                zonesByNode,
+                listDiscardedInstanceIds()));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
@@ -245,6 +259,7 @@ public final class ClusterState {
         state.identity = Objects.requireNonNullElse(stored.identity(), LogIdentity.NONE);
         state.retiredAttempts.putAll(stored.retiredAttempts());
         state.zonesByNode.putAll(stored.zonesByNode());
+        state.discardedInstanceIds.addAll(stored.discardedInstanceIds());
         for (JobSnapshot snapshot : stored.jobs()) {
             state.addJob(snapshot.job(), snapshot.unpackHistory());
             state.getHistory(snapshot.job().name()).incidents =
@@ -333,6 +348,16 @@ public final class ClusterState {
         }
         addJob(imported.finishImport(finish, getRetiredAttempt(jobName)), List.of());
         return true;
+    }
+
+    /** An import whose later entries the log has lost may have finished. */
+    private void recordDiscard(JobRecord job) {
+        if (ImportNames.isImportName(job.name()) && job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST) {
+            discardedInstanceIds.addLast(job.instanceId());
+            if (discardedInstanceIds.size() > MAX_DISCARDED_INSTANCE_COUNT) {
+                discardedInstanceIds.removeFirst();
+            }
+        }
     }
 
     private void removeJob(String jobName) {

@@ -70,6 +70,20 @@ final class ClusterStateTest {
     }
 
     @Test
+    void listsDiscardedImportsButNoDeletedJob() {
+        String importName = ImportNames.toImportName("job");
+        state.applyCommand(new Command(importName, 0, new CreateJob("first", CREATION.placement())));
+        var replacement = new Change.ReplaceImport(new CreateJob("second", CREATION.placement()));
+        for (Change change : List.of(replacement, new Change.DeleteJob())) {
+            state.applyCommand(new Command(importName, state.findJob(importName).revision(), change));
+        }
+        assertThat(applyChange(new Change.DeleteJob())).isTrue();
+
+        assertThat(ClusterState.fromBytes(state.toBytes()).listDiscardedInstanceIds())
+                .containsExactly("first", "second");
+    }
+
+    @Test
     void keepsNodesOfDeletedJobInSnapshotAndBackup() {
         assertThat(applyChange(new Change.DeleteJob())).isTrue();
         ClusterState restored = new ClusterState();

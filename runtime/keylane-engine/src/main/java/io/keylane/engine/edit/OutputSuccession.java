@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  * possible only if this predecessor has published nothing after the savepoint, and never will. Its methods block.
  *
  * @param streamCount the predecessor's output streams at the savepoint; it may have added more since
+ * @param discardedIds the instances of imports that were discarded. They never ran, so their markers continue nothing.
  */
-public record OutputSuccession(Destination destination, String predecessorId, CheckpointId savepoint, int streamCount) {
+public record OutputSuccession(
+        Destination destination,
+        String predecessorId,
+        CheckpointId savepoint,
+        int streamCount,
+        List<String> discardedIds) {
     /** With the predecessor's id, it names a stream that no worker reads, for the restores that do not retire that job. */
     private static final String CONTINUATION_SUFFIX = "-continued";
 
@@ -33,6 +39,14 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
     private static final String UNKNOWN_TOPICS =
             "The job's progress is of release 0.1.0, and no remaining output shows whether it writes the same topics."
                     + " Unless it is first started and stopped with this release, it cannot be blocked and could resume";
+
+    public OutputSuccession(Destination destination, String predecessorId, CheckpointId savepoint, int streamCount) {
+        this(destination, predecessorId, savepoint, streamCount, List.of());
+    }
+
+    public OutputSuccession withDiscardedIds(List<String> newDiscardedIds) {
+        return new OutputSuccession(destination, predecessorId, savepoint, streamCount, newDiscardedIds);
+    }
 
     /**
      * Returns why the restored job would repeat output, or null. It only reads the streams of a predecessor that it
@@ -104,25 +118,45 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
             return false;
         }
         StreamProgress replacement = StreamProgress.decodeProgress(stream.progress());
-        return replacement.epoch() >= reservation.epoch() && replacement.recordIndex() != reservation.recordIndex();
+        return replacement.epoch() >= reservation.epoch()
+                && !hasSameSuccessor(replacement, reservation)
+                && !isDiscarded(replacement);
+    }
+
+    private static boolean hasSameSuccessor(StreamProgress stored, StreamProgress reservation) {
+        return stored.recordIndex() == reservation.recordIndex() || stored.recordIndex() == ~reservation.recordIndex();
+    }
+
+    private boolean isDiscarded(StreamProgress marker) {
+        return discardedIds.stream().anyMatch(id -> toRecordIndex(id) == marker.recordIndex());
+    }
+
+    private static long toRecordIndex(String instanceId) {
+        return UUID.fromString(instanceId).getLeastSignificantBits();
     }
 
     private StreamProgress createMarker(int attempt, String successorId) {
-        return new StreamProgress(
-                attempt, savepoint.epoch() + 1, UUID.fromString(successorId).getLeastSignificantBits());
+        return new StreamProgress(attempt, savepoint.epoch() + 1, toRecordIndex(successorId));
     }
 
     private static boolean isReservation(byte[] progress) {
         return StreamProgress.decodeProgress(progress).attempt() == StreamProgress.RESERVED_ATTEMPT;
     }
 
-    private static boolean isContinuedByOther(@Nullable StreamSnapshot stream, StreamProgress reservation) {
-        return stream != null
-                && stream.overlap() != StreamSnapshot.Overlap.NONE
-                && !StreamProgress.decodeProgress(stream.progress()).equals(reservation);
+    private boolean isContinuedByOther(@Nullable StreamSnapshot stream, StreamProgress reservation) {
+        if (stream == null || stream.overlap() == StreamSnapshot.Overlap.NONE) {
+            return false;
+        }
+        StreamProgress stored = StreamProgress.decodeProgress(stream.progress());
+        return !(stored.epoch() == reservation.epoch() && hasSameSuccessor(stored, reservation))
+                && !isDiscarded(stored);
     }
 
-    /** Returns false if a worker has stored progress in stream 0 of {@code instanceId}. The destination adds the successor's targets. */
+    /**
+     * Returns false if a worker has stored progress in stream 0 of {@code instanceId}. The destination adds the successor's
+     * targets. A reservation that replaces that of a job which may have run has its record index inverted, so that it
+     * still counts after its own import is discarded.
+     */
     private boolean storeReservation(String instanceId, StreamProgress reservation) {
         destination.acceptExistingOutput(instanceId);
         try (StreamWriter writer = destination.openStream(instanceId, 0)) {
@@ -130,7 +164,11 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
             if (progress != null && !isReservation(progress)) {
                 return false;
             }
-            writer.publishRecords(consumer -> {}, reservation.encodeProgress());
+            StreamProgress former = progress == null ? reservation : StreamProgress.decodeProgress(progress);
+            StreamProgress stored = (former.recordIndex() == reservation.recordIndex() || isDiscarded(former))
+                    ? reservation
+                    : new StreamProgress(reservation.attempt(), reservation.epoch(), ~reservation.recordIndex());
+            writer.publishRecords(consumer -> {}, stored.encodeProgress());
             return true;
         }
     }
@@ -169,7 +207,14 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
     private @Nullable String findConflict(byte[] storedProgress, boolean isDeferred, StreamProgress marker) {
         StreamProgress progress = StreamProgress.decodeProgress(storedProgress);
         if (progress.attempt() == StreamProgress.RETIRED_ATTEMPT) {
-            return progress.equals(marker) ? null : ALREADY_CONTINUED;
+            if (!isDiscarded(progress)) {
+                return progress.equals(marker) ? null : ALREADY_CONTINUED;
+            }
+            // The marker has replaced a progress that was not after its savepoint.
+            return progress.epoch() <= marker.epoch()
+                    ? null
+                    : "The job may have published output up to epoch=%d, after the savepoint's checkpoint %s"
+                            .formatted(progress.epoch() - 1, savepoint);
         }
         long lastEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
         if (isDeferred && lastEpoch <= savepoint.epoch()) {

@@ -97,7 +97,8 @@ public record ImportGuard(
         // The job has no output of its own, but the state that it was given may have.
         return exportedId == null || !job.isImported()
                 ? null
-                : new OutputSuccession(destination, exportedId, checkpoint, job.streamCount())
+                : new OutputSuccession(
+                                destination, exportedId, checkpoint, job.streamCount(), job.discardedInstanceIds())
                         .findRepeatedOutput(job.instanceId(), false);
     }
 

@@ -81,7 +81,9 @@ public interface OutputGuard {
         var succession = successionFactory.apply(destination);
         return (instanceId, isFinal) -> {
             rewindGuard.checkOutput(instanceId, isFinal);
-            String conflict = succession.findRepeatedOutput(instanceId, isFinal);
+            String conflict = succession
+                    .withDiscardedIds(client.describeOutput().discardedInstanceIds())
+                    .findRepeatedOutput(instanceId, isFinal);
             if (conflict != null) {
                 throw createRefusal(conflict);
             }
@@ -95,12 +97,13 @@ public interface OutputGuard {
             OutputResponse replacedJob,
             String successorId) {
         if (source != null && !source.predecessorId().equals(replacedJob.instanceId())) {
-            source.recordContinuation(successorId);
+            source.withDiscardedIds(replacedJob.discardedInstanceIds()).recordContinuation(successorId);
         }
         if (replacedJob.instanceId().isEmpty()) {
             return;
         }
-        var replaced = new OutputSuccession(destination, replacedJob.instanceId(), replacedJob.checkpoint(), 0);
+        var replaced = new OutputSuccession(
+                destination, replacedJob.instanceId(), replacedJob.checkpoint(), 0, replacedJob.discardedInstanceIds());
         if (replacedJob.isLogLost()) {
             // Its last checkpoint is unknown.
             replaced.recordContinuation(successorId);

@@ -85,8 +85,7 @@ public final class StateImporter {
             } else if (hasReachedFinalStep) {
                 System.err.println(
                         "The import failed in its last step, and the destination may already name it as the successor of"
-                                + " the original job. Repeat the command to finish it. After \"keylane state discard-import\","
-                                + " another restore may need --repeat-output.");
+                                + " the original job. Repeat the command to finish it.");
             } else if (hasCommitted) {
                 System.err.println(
                         "The import is unfinished, and no job's state has changed. Repeat the command to continue it,"

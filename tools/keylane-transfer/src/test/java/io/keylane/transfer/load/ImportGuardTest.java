@@ -2,7 +2,6 @@ package io.keylane.transfer.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.Job;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -157,19 +157,44 @@ class ImportGuardTest {
         assertThat(findRestoreConflict(51, 2, false)).isNull();
     }
 
-    /** Expected to fail: nothing tells the destination that the retiring restore was discarded before its job started. */
     @Test
     void acceptsRestoreAfterDiscardedOneThatRetiredOriginal() {
         job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
         assertThat(findRestoreConflict(40, 2, true)).isNull();
         assertThat(findRestoreConflict(40, 2, true)).as("the repeated command").isNull();
+        assertThat(findRestoreConflict(40, 3, true)).contains("already continued");
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(findRestoreConflict(40, 3, true)).isNull());
+        assertThat(findRestoreConflict(39, 3, true, 2)).contains("up to epoch=40");
+        assertThat(findRestoreConflict(40, 3, true, 2)).isNull();
+        assertThat(findRestoreConflict(40, 4, true, 2)).contains("already continued");
     }
 
-    private String findRestoreConflict(long savepointEpoch, long successorId, boolean isFinal) {
+    @Test
+    void acceptsRestoreAfterDiscardedImportThatRecordedReplacement() {
+        job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
+        assertThat(findRefusal(describeJob("original", 40, List.of(), 10), PUBLISHED_EXPORT, false))
+                .isNull();
+
+        assertThat(findRestoreConflict(50, 2, true, 1)).isNull();
+    }
+
+    @Test
+    void keepsRecordOfEarlierSuccessorThatDiscardedImportHasOverwritten() {
+        var succession = new OutputSuccession(job, "original", new CheckpointId(1, 40), 1);
+        succession.recordContinuation(new UUID(0, 2).toString());
+        assertThat(findRestoreConflict(40, 4, false, 2)).isNull();
+
+        succession.recordContinuation(new UUID(0, 3).toString());
+        succession.recordContinuation(new UUID(0, 3).toString());
+
+        assertThat(findRestoreConflict(40, 4, false, 3)).contains("already continued");
+    }
+
+    private String findRestoreConflict(long savepointEpoch, long successorId, boolean isFinal, long... discardedIds) {
         return new OutputSuccession(job, "original", new CheckpointId(1, savepointEpoch), 1)
+                .withDiscardedIds(LongStream.of(discardedIds)
+                        .mapToObj(id -> new UUID(0, id).toString())
+                        .toList())
                 .findRepeatedOutput(new UUID(0, successorId).toString(), isFinal);
     }
 
@@ -194,7 +219,8 @@ class ImportGuardTest {
                 39,
                 pendingEpochs,
                 instanceId.equals(IMPORTED_ID),
-                false);
+                false,
+                List.of());
     }
 
     /** Only stores progress, by instance id and stream index. */
