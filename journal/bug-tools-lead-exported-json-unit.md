@@ -9,6 +9,6 @@ Applying the whole check of an upgrade was rejected: an import is the way to mak
 
 Exports of earlier releases have no such formats; see [known-11](bug-known-11-undetectable-changes.md).
 
-**Tests.** `ExportRoundTripTest.refusesJsonWithAnotherMeaningButNotWithAWiderType` and `AvroEvolutionTest.findsChangeThatMisreadsExportedJson`.
+**Tests.** `ExportRoundTripTest.refusesJsonWithAnotherMeaningButNotWithAWiderType` and `AvroEvolutionTest.findsChangeThatMisreadsExportedJson`. With the comparison of Avro scalars disabled, the latter fails in its four cases that expect a change.
 
 **Cost.** A longer header, and one more edit for a deliberate change of a unit or pattern.
