@@ -76,8 +76,10 @@ final class RestartGuard {
 
     /** Returns the peers whose last answer was about another cluster history. */
     synchronized List<String> getConflictingPeers() {
-        return answers.keySet().stream()
-                .filter(name -> !isVerified && isOtherHistory(answers.get(name).historyId()))
+        return answers.entrySet().stream()
+                .filter(answer ->
+                        !isVerified && isOtherHistory(answer.getValue().historyId()))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 
