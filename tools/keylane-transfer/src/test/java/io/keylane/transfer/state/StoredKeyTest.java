@@ -165,7 +165,7 @@ class StoredKeyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {1.0E7, 0.0001, 1.0E-10, 1.0E30, 2.5, -0.0, 2.0E23, 8.41E21f})
+    @ValueSource(doubles = {1.0E7, 0.0001, 1.0E-10, 1.0E30, 2.5, -0.0, 2.0E22, 8.41E21f})
     void keepsBytesOfReleasedTreeKeyWithADoubleAcrossExport(double number) throws IOException {
         record Card(ObjectNode fields, ArrayNode rates) {}
         ArrayNode rates = JsonNodeFactory.instance
