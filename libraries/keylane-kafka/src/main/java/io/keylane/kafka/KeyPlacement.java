@@ -44,6 +44,12 @@ final class KeyPlacement {
                 || RecordPartitioner.hashKey(key, partitionCount) == partition;
     }
 
+    /** Returns 64 bits whose low ones are independent of the key's partition. */
+    static long computeLongHash(byte[] key) {
+        long hash = ((long) Utils.murmur2(key) << Integer.SIZE | computeChecksum(key)) * 0x9E3779B97F4A7C15L;
+        return hash ^ (hash >>> Integer.SIZE);
+    }
+
     /** Returns whether the records from {@code starts} on, which has all partitions in order, may have been written with several counts. It blocks. */
     static boolean mayHaveMovedKeys(RetryLoop retries, String topic, List<PartitionOffset> starts) {
         int partitionCount = starts.size();

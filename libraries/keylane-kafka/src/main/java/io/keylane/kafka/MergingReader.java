@@ -8,12 +8,12 @@ import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.EndOffsetSampler;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordCursor;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +48,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
 
     private record Sample(long startMillis, long endEpochMillis, long[] endOffsets) {}
 
+    private final Fetcher.Topic topic;
     private final FetchQueue queue;
     private final Fetcher fetcher;
     private final ReaderAlignment alignment;
@@ -68,6 +69,9 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     /** The next record of the merge, while it is fetched again. */
     private @Nullable RecordStub pendingStub;
 
+    /** Open while the merge waits for a scan. */
+    private @Nullable BacklogScanner scanner;
+
     /** Each producer uses the present partition count within {@code switchTimeoutMillis}. */
     MergingReader(
             Fetcher.Topic topic,
@@ -76,6 +80,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             long switchTimeoutMillis,
             long bufferBytes,
             Runnable wakeUp) {
+        this.topic = topic;
         this.bufferBytes = bufferBytes;
         maxBufferBytes = bufferBytes;
         this.alignment = alignment;
@@ -94,7 +99,8 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 inputs.stream().mapToLong(input -> input.closedOffset).toArray(),
                 counts.subList(0, counts.size() - 1),
                 WINDOW_BYTES,
-                2 * bufferBytes);
+                2 * bufferBytes,
+                Path.of(System.getProperty("java.io.tmpdir")));
         switchEndMillis = BrokerClient.getMonotonicMillis() + switchTimeoutMillis;
         updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
@@ -123,12 +129,11 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             input.takeResponses();
             input.fillWindow(output);
         }
-        IntConsumer fillWindow = partition -> inputs.get(partition).fillWindow(output);
         int recordCount = 0;
         for (long byteCount = 0;
                 recordCount < maxRecordCount && byteCount < KafkaReader.MAX_POLL_BYTES;
                 recordCount++) {
-            ConsumerRecord<byte[], byte[]> record = pollNextRecord(fillWindow);
+            ConsumerRecord<byte[], byte[]> record = pollNextRecord(output);
             if (record == null) {
                 break;
             }
@@ -142,6 +147,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         if (recordCount == 0 && failure != null) {
             throw failure;
         }
+        scanBacklog(recordCount > 0);
         if (finalSampleIndex < Long.MAX_VALUE && pendingStub == null && merger.hasPassedSample(finalSampleIndex)) {
             alignment.finishAlignment();
         }
@@ -182,6 +188,8 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         queue.close();
         fetcher.removeReader(queue);
         inputs.forEach(input -> input.buffer.close());
+        closeScanner();
+        merger.close();
     }
 
     /** Returns the memory of the responses that the reader has taken from its queue. */
@@ -208,10 +216,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     }
 
     /** Returns the next whole record, or null if that needs a response or a sample. */
-    private @Nullable ConsumerRecord<byte[], byte[]> pollNextRecord(IntConsumer fillWindow) {
+    private @Nullable ConsumerRecord<byte[], byte[]> pollNextRecord(SourceOutput<?> output) {
         while (true) {
             if (pendingStub == null) {
-                ConsumerRecord<byte[], byte[]> next = merger.pollRecord(fillWindow);
+                ConsumerRecord<byte[], byte[]> next = merger.pollRecord();
                 if (!(next instanceof RecordStub stub)) {
                     return next;
                 }
@@ -230,7 +238,30 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 return record;
             }
             // Compaction has removed the record meanwhile.
-            fillWindow.accept(stub.partition());
+            inputs.get(stub.partition()).fillWindow(output);
+        }
+    }
+
+    /** A scanner does not outlast its record: the windows would pass its offsets, and retention could remove those. */
+    private void scanBacklog(boolean hasEmittedRecord) {
+        BacklogIndex.ScanRequest request = merger.getScanRequest();
+        if (request == null || hasEmittedRecord || (scanner != null && !scanner.canServeRequest(request))) {
+            closeScanner();
+        }
+        if (request != null) {
+            if (scanner == null) {
+                scanner = new BacklogScanner(topic, request, merger.getBacklogIndex(), alignment, wakeUp);
+            }
+            if (scanner.pollRecords(request)) {
+                wakeUp.run();
+            }
+        }
+    }
+
+    private void closeScanner() {
+        if (scanner != null) {
+            scanner.close();
+            scanner = null;
         }
     }
 
@@ -278,6 +309,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             sampleCount.addAndGet(merger.getRetainedSampleCount() - formerCount);
             if (sample.startMillis >= switchEndMillis) {
                 finalSampleIndex = Math.min(finalSampleIndex, lastSampleIndex);
+                merger.setFinalSample(finalSampleIndex);
             }
         }
     }

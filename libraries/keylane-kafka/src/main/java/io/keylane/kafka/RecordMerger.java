@@ -1,9 +1,11 @@
 package io.keylane.kafka;
 
+import io.keylane.kafka.BacklogIndex.Pass;
+import io.keylane.kafka.BacklogIndex.ScanRequest;
 import io.keylane.kafka.MergeWindow.Entry;
-import io.keylane.kafka.MergeWindow.Trust;
 import io.keylane.kafka.client.RecordCursor;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,9 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntConsumer;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -25,29 +25,38 @@ import org.jspecify.annotations.Nullable;
  * N + 1 covers A. Therefore:
  *
  * <ul>
- *   <li>B waits until each partition's window is full or reaches sample N + 1, however long that takes.
- *   <li>B precedes the records that sample N + 1 does not cover, whatever their timestamps.
- *   <li>Timestamps order the rest. Those of one Kafka key override those of other records, as far as the windows reach.
- *   <li>A full window that lies far ahead may begin with misdated records, so it is extended before other records pass it.
+ *   <li>B waits until all records up to sample N + 1 are known, however long that takes. The {@link BacklogIndex} knows those beyond a
+ *       full window.
+ *   <li>B waits for the records of its Kafka key that samples, or else timestamps, show to be earlier. So the timestamps of other keys
+ *       matter only if these dependencies form a cycle with the offsets.
+ *   <li>Among the other records, samples and then timestamps select the next.
  * </ul>
  *
- * <p>It does no I/O and has no clock. Not thread-safe.
+ * <p>It does no network I/O and has no clock. Not thread-safe.
  */
-final class RecordMerger {
-    /** One extension takes at most this fraction of the capacity, which leaves some for windows that need one later. */
-    private static final int EXTENSION_DIVISOR = 4;
-
+final class RecordMerger implements AutoCloseable {
     /** A timestamp that is this much later than the clock at its sample is wrong. */
     private static final long MAX_CLOCK_SKEW_MILLIS = 5000;
 
     /** A leader's failover, with the producer's retries, delays a record by less than this. */
     private static final long MAX_FAILOVER_MILLIS = 20_000;
 
-    /** Without an outage, a record waits less than this in its producer. */
-    private static final long MAX_BATCHING_MILLIS = 1000;
+    /** The default {@code delivery.timeout.ms}: a correct timestamp is at most this much earlier than those before it in its partition. */
+    private static final long MAX_APPEND_DELAY_MILLIS = 120_000;
 
     private record Sample(long[] endOffsets, long epochMillis) {}
 
+    /** The next record of some key in {@code partition}. */
+    private record KeyRecord(int partition, long sampleIndex, long timestamp) {}
+
+    /** {@code head} waits for {@code predecessor}. */
+    private record Dependency(Entry head, KeyRecord predecessor) {
+        long getLeadMillis() {
+            return head.record().timestamp() - predecessor.timestamp;
+        }
+    }
+
+    private final BacklogIndex backlog;
     private final MergeWindow[] windows;
     private final List<Integer> formerCounts;
     private long capacityBytes;
@@ -61,31 +70,40 @@ final class RecordMerger {
 
     private long firstSampleIndex;
 
-    /** Whether each key of the backlog so far is in the partition of a default partitioner, for a former count or the present one. */
-    private boolean hasOnlyDefaultPartitioners = true;
+    /** No record beyond this sample precedes one of its key in another partition. */
+    private long maxScannedSampleIndex = Long.MAX_VALUE;
+
+    private @Nullable ScanRequest scanRequest;
 
     /** The size of the records in all windows that exceed a window's share and are not stubs. */
     private long largeRecordBytes;
 
     /**
-     * The windows share {@code capacityBytes}, which each may exceed by one record. Their extensions share the same size again. Records that
+     * The windows share {@code capacityBytes}, which each may exceed by one record. The backlog index takes the same size again, and files in {@code indexDirectory}. Records that
      * exceed a window's share become a {@link RecordStub} beyond {@code maxLargeRecordBytes} in all.
      *
      * @param formerCounts the topic's former partition counts, ascending; 1 stands for unknown ones
      */
-    RecordMerger(long[] startOffsets, List<Integer> formerCounts, long capacityBytes, long maxLargeRecordBytes) {
+    RecordMerger(
+            long[] startOffsets,
+            List<Integer> formerCounts,
+            long capacityBytes,
+            long maxLargeRecordBytes,
+            Path indexDirectory) {
         this.formerCounts = List.copyOf(formerCounts);
         this.maxLargeRecordBytes = maxLargeRecordBytes;
         this.capacityBytes = capacityBytes;
         windows = Arrays.stream(startOffsets)
                 .mapToObj(offset -> new MergeWindow(offset, capacityBytes / startOffsets.length))
                 .toArray(MergeWindow[]::new);
+        backlog = new BacklogIndex(windows.length, this::getNextOffset, capacityBytes, indexDirectory);
     }
 
     /** The parameters are those of the constructor. Records that the windows already have stay. */
     void setCapacity(long newCapacityBytes, long newMaxLargeRecordBytes) {
         capacityBytes = newCapacityBytes;
         maxLargeRecordBytes = newMaxLargeRecordBytes;
+        backlog.setCapacityBytes(capacityBytes);
         for (MergeWindow window : windows) {
             window.setCapacityBytes(capacityBytes / windows.length);
         }
@@ -110,6 +128,21 @@ final class RecordMerger {
             advanceOffset(partition, windows[partition].nextOffset);
         }
         return getNextSampleIndex() - 1;
+    }
+
+    /** Declares that the sample covers all records that were written with a former partition count. */
+    void setFinalSample(long sampleIndex) {
+        maxScannedSampleIndex = sampleIndex + 1;
+    }
+
+    BacklogIndex getBacklogIndex() {
+        return backlog;
+    }
+
+    /** Returns the scan for which the last poll has returned null, if any. */
+    @Nullable
+    ScanRequest getScanRequest() {
+        return scanRequest;
     }
 
     int getRetainedSampleCount() {
@@ -157,7 +190,7 @@ final class RecordMerger {
                 retained,
                 record.key() == null ? null : ByteBuffer.wrap(record.key()),
                 window.sampleIndex,
-                assessTimestamp(record, window.sampleIndex),
+                getSample(window.sampleIndex).epochMillis,
                 getLargeRecordBytes(retained));
         window.addEntry(entry);
         if (entry.key() != null) {
@@ -172,7 +205,7 @@ final class RecordMerger {
         MergeWindow window = windows[partition];
         window.nextOffset = Math.max(window.nextOffset, nextOffset);
         while (window.sampleIndex < getNextSampleIndex()
-                && samples.get((int) (window.sampleIndex - firstSampleIndex)).endOffsets[partition] <= nextOffset) {
+                && getSample(window.sampleIndex).endOffsets[partition] <= nextOffset) {
             window.sampleIndex++;
         }
     }
@@ -188,18 +221,17 @@ final class RecordMerger {
         return true;
     }
 
-    /**
-     * Returns the next record or its {@link RecordStub}, or null if that needs further records or samples.
-     *
-     * @param fillWindow adds the available records of a partition whose window was extended
-     */
+    /** Returns the next record or its {@link RecordStub}, or null if that needs further records, samples or a scan. */
     @Nullable
-    ConsumerRecord<byte[], byte[]> pollRecord(IntConsumer fillWindow) {
+    ConsumerRecord<byte[], byte[]> pollRecord() {
+        scanRequest = null;
         Entry next = findNextEntry();
-        while (next != null && extendWindows(next, fillWindow)) {
-            next = findNextEntry();
-        }
         return next == null ? null : removeHead(next);
+    }
+
+    @Override
+    public void close() {
+        backlog.close();
     }
 
     private @Nullable Entry findNextEntry() {
@@ -214,59 +246,62 @@ final class RecordMerger {
         if (oldestSampleIndex == Long.MAX_VALUE) {
             return null;
         }
-        Entry next = getEarliestHead(Long.MAX_VALUE);
-        if (next.sampleIndex() > oldestSampleIndex + 1) {
-            next = getEarliestHead(oldestSampleIndex);
+        Entry head = getEarliestHead(Long.MAX_VALUE);
+        if (head.sampleIndex() > oldestSampleIndex + 1) {
+            head = getEarliestHead(oldestSampleIndex);
         }
-        next = getUnblockedHead(next);
-        return next.sampleIndex() + 1 < incompleteSampleIndex ? next : null;
+        List<Dependency> path = new ArrayList<>();
+        while (head.sampleIndex() + 1 < incompleteSampleIndex && checkBacklogIndex(head)) {
+            KeyRecord predecessor = findPredecessor(head);
+            if (predecessor == null) {
+                return head;
+            }
+            path.add(new Dependency(head, predecessor));
+            for (int index = 0; index < path.size(); index++) {
+                if (path.get(index).head.record().partition() == predecessor.partition) {
+                    return breakCycle(path.subList(index, path.size()));
+                }
+            }
+            head = getHead(predecessor.partition);
+        }
+        return null;
     }
 
-    /** Extends the full windows that are later than most records in the window of {@code next}. Returns whether there was any. */
-    private boolean extendWindows(Entry next, IntConsumer fillWindow) {
-        long horizonTimestamp = windows[next.record().partition()].getMedianTimestamp();
-        int laterCount = 0;
-        long freeBytes = capacityBytes;
-        for (MergeWindow window : windows) {
-            laterCount += needsExtension(window, horizonTimestamp) ? 1 : 0;
-            freeBytes -= window.getExcessBytes();
+    /** Returns whether the windows and the index have each record that may precede {@code head}. Otherwise it may set {@code scanRequest}. */
+    private boolean checkBacklogIndex(Entry head) {
+        if (head.key() == null) {
+            return true;
         }
-        long addedBytes = Math.min(capacityBytes / EXTENSION_DIVISOR, freeBytes / Math.max(1, laterCount));
-        boolean hasExtendedWindow = false;
-        for (int partition = 0; laterCount > 0 && addedBytes > 0 && partition < windows.length; partition++) {
-            MergeWindow window = windows[partition];
-            long extensionBytes = Math.min(window.getExcessBytes() + addedBytes, capacityBytes / EXTENSION_DIVISOR);
-            if (needsExtension(window, horizonTimestamp) && extensionBytes > window.getExcessBytes()) {
-                window.setExtensionBytes(extensionBytes);
-                fillWindow.accept(partition);
-                hasExtendedWindow = true;
+        long lastSampleIndex = Math.min(head.sampleIndex() + 1, maxScannedSampleIndex);
+        if (lastSampleIndex >= getNextSampleIndex()) {
+            return false;
+        }
+        return checkScan(Pass.TIMESTAMPS, head, lastSampleIndex) && checkScan(Pass.KEYS, head, lastSampleIndex);
+    }
+
+    private boolean checkScan(Pass pass, Entry head, long lastSampleIndex) {
+        long[] endOffsets = null;
+        for (int partition = 0; partition < windows.length; partition++) {
+            if (partition == head.record().partition() || windows[partition].sampleIndex > lastSampleIndex) {
+                continue;
+            }
+            long endOffset = getSample(lastSampleIndex).endOffsets[partition];
+            if (pass == Pass.KEYS) {
+                endOffset = Math.min(
+                        endOffset,
+                        backlog.findEndOffset(partition, head.record().timestamp()));
+                long earlierSampleIndex = Math.min(head.sampleIndex() - 2, lastSampleIndex);
+                if (windows[partition].sampleIndex <= earlierSampleIndex) {
+                    endOffset = Math.max(endOffset, getSample(earlierSampleIndex).endOffsets[partition]);
+                }
+            }
+            if (backlog.getScannedOffset(pass, partition) < endOffset) {
+                endOffsets = endOffsets == null ? new long[windows.length] : endOffsets;
+                endOffsets[partition] = endOffset;
             }
         }
-        return hasExtendedWindow;
-    }
-
-    private boolean needsExtension(MergeWindow window, long horizonTimestamp) {
-        return !window.isExtended()
-                && window.isFull()
-                && window.getOrderTimestamp(hasOnlyDefaultPartitioners) > horizonTimestamp;
-    }
-
-    /** In a backlog, only a record that may follow its key's move is trusted: an early poll of any other reverses nothing. */
-    private Trust assessTimestamp(ConsumerRecord<byte[], byte[]> record, long sampleIndex) {
-        byte[] key = record.key();
-        if (key == null) {
-            return Trust.NONE;
-        }
-        Trust trust = Trust.ALWAYS;
-        int partition = record.partition();
-        if (sampleIndex == 0 && (formerCounts.get(0) == 1 || partition < formerCounts.get(0))) {
-            boolean isFormer =
-                    formerCounts.stream().anyMatch(count -> KeyPlacement.isDefaultPartition(key, partition, count));
-            hasOnlyDefaultPartitioners &= isFormer || isInPresentPartition(record);
-            trust = isFormer ? Trust.NONE : Trust.IF_DEFAULT_PARTITIONER;
-        }
-        long sampleMillis = samples.get((int) (sampleIndex - firstSampleIndex)).epochMillis;
-        return record.timestamp() > sampleMillis + MAX_CLOCK_SKEW_MILLIS ? Trust.NONE : trust;
+        scanRequest = endOffsets == null ? null : backlog.createRequest(pass, endOffsets);
+        return scanRequest == null;
     }
 
     private long getLargeRecordBytes(ConsumerRecord<byte[], byte[]> record) {
@@ -278,125 +313,124 @@ final class RecordMerger {
         return firstSampleIndex + samples.size();
     }
 
+    private Sample getSample(long sampleIndex) {
+        return samples.get((int) (sampleIndex - firstSampleIndex));
+    }
+
+    /** Returns the first sample that covers an offset beyond the window, or else the next sample. */
+    private long findSampleIndex(int partition, long offset) {
+        long lowIndex = windows[partition].sampleIndex;
+        long highIndex = getNextSampleIndex();
+        while (lowIndex < highIndex) {
+            long middleIndex = (lowIndex + highIndex) / 2;
+            if (getSample(middleIndex).endOffsets[partition] > offset) {
+                highIndex = middleIndex;
+            } else {
+                lowIndex = middleIndex + 1;
+            }
+        }
+        return lowIndex;
+    }
+
     /** Among equal timestamps the lowest partition wins, since added partitions have the highest numbers. */
     private Entry getEarliestHead(long maxSampleIndex) {
         Entry earliest = null;
-        long earliestTimestamp = Long.MAX_VALUE;
         for (MergeWindow window : windows) {
             Entry head = window.peekEntry();
             if (head != null
                     && head.sampleIndex() <= maxSampleIndex
-                    && (earliest == null || window.getOrderTimestamp(hasOnlyDefaultPartitioners) < earliestTimestamp)) {
+                    && (earliest == null
+                            || head.record().timestamp() < earliest.record().timestamp())) {
                 earliest = head;
-                earliestTimestamp = window.getOrderTimestamp(hasOnlyDefaultPartitioners);
             }
         }
         return Objects.requireNonNull(earliest);
     }
 
     /**
-     * Follows the partitions that have an earlier record of a head's key, up to a head without one. Records that were in flight together
-     * may have been appended against their timestamps, so where that path is in doubt, its earliest head is next: with correct clocks, no
-     * record of its key was acknowledged before it.
+     * A key of {@code cycle} has records that were in flight together, or a wrong timestamp. With correct clocks, no record was
+     * acknowledged before the earliest head was sent: all records before it in its partition would be earlier too.
      */
-    private Entry getUnblockedHead(Entry candidate) {
-        Entry predecessor = findPredecessor(candidate);
-        if (predecessor == null) {
-            return candidate;
-        }
-        List<Entry> path = new ArrayList<>(List.of(candidate));
-        while (true) {
-            Entry head = getHead(predecessor);
-            int cycleIndex = path.indexOf(head);
-            if (cycleIndex >= 0) {
-                return breakCycle(path.subList(cycleIndex, path.size()));
-            }
-            path.add(head);
-            Entry delayed = predecessor;
-            predecessor = findPredecessor(head);
-            if (predecessor == null) {
-                return mayHaveHiddenPredecessor(head, delayed) ? selectEarliest(path) : head;
-            }
-        }
-    }
-
-    /** {@code delayed} is behind {@code head}, and another partition has a later record of its key. Beyond batching, that shows a misdated head,
-     * unless the key would have moved back to a former partition: then producers with both counts write it concurrently. */
-    private boolean mayHaveHiddenPredecessor(Entry head, Entry delayed) {
-        int formerCount = formerCounts.get(formerCounts.size() - 1);
-        boolean isBackwardMove = formerCount == 1
-                ? isInPresentPartition(delayed.record())
-                : delayed.record().partition() >= formerCount;
-        return (isBackwardMove
-                        || head.record().timestamp() - MAX_BATCHING_MILLIS
-                                <= delayed.record().timestamp())
-                && head.isTrusted(hasOnlyDefaultPartitioners, delayed.record().timestamp())
-                && IntStream.range(0, windows.length)
-                        .anyMatch(partition -> partition != head.record().partition()
-                                && windows[partition].mayHideEarlierRecord(
-                                        head.record().timestamp()));
-    }
-
-    /** Some timestamp of {@code cycle} contradicts the offsets. A large difference to an untrusted head's predecessor shows which. */
-    private Entry breakCycle(List<Entry> cycle) {
-        ToLongFunction<Entry> getPredecessorTimestamp =
-                head -> Objects.requireNonNull(findPredecessor(head)).record().timestamp();
-        ToLongFunction<Entry> getLeadMillis =
-                head -> head.record().timestamp() - getPredecessorTimestamp.applyAsLong(head);
+    private Entry breakCycle(List<Dependency> cycle) {
+        long maxSampleIndex = cycle.stream()
+                        .mapToLong(dependency -> dependency.head.sampleIndex())
+                        .min()
+                        .orElseThrow()
+                + 1;
         return cycle.stream()
-                .filter(head -> getLeadMillis.applyAsLong(head) > MAX_FAILOVER_MILLIS
-                        && !head.isTrusted(hasOnlyDefaultPartitioners, getPredecessorTimestamp.applyAsLong(head)))
-                .max(Comparator.comparingLong(getLeadMillis))
-                .orElseGet(() -> selectEarliest(cycle));
+                .filter(this::isMisdated)
+                .max(Comparator.comparingLong(Dependency::getLeadMillis))
+                .or(() -> cycle.stream()
+                        .filter(dependency -> dependency.head.sampleIndex() <= maxSampleIndex)
+                        .min(Comparator.comparingLong(
+                                dependency -> dependency.head.record().timestamp())))
+                .orElseThrow()
+                .head;
     }
 
-    /** Samples override timestamps. */
-    private static Entry selectEarliest(List<Entry> heads) {
-        long maxSampleIndex = heads.stream().mapToLong(Entry::sampleIndex).min().orElseThrow() + 1;
-        return heads.stream()
-                .filter(head -> head.sampleIndex() <= maxSampleIndex)
-                .min(Comparator.comparingLong(head -> head.record().timestamp()))
-                .orElseThrow();
+    /** Returns whether a wrong timestamp of the head is a likelier cause of its cycle than an outage that has delayed the records behind it. */
+    private boolean isMisdated(Dependency dependency) {
+        Entry head = dependency.head;
+        ConsumerRecord<byte[], byte[]> record = head.record();
+        boolean mayFollowMove = head.sampleIndex() > 0 || isInMovedPartition(record);
+        boolean isFuture = record.timestamp() > head.sampleEpochMillis() + MAX_CLOCK_SKEW_MILLIS;
+        return dependency.getLeadMillis()
+                > (mayFollowMove && !isFuture ? MAX_APPEND_DELAY_MILLIS : MAX_FAILOVER_MILLIS);
     }
 
-    private Entry getHead(Entry entry) {
-        return Objects.requireNonNull(windows[entry.record().partition()].peekEntry());
+    private boolean isInMovedPartition(ConsumerRecord<byte[], byte[]> record) {
+        IntPredicate isDefaultPartition =
+                count -> KeyPlacement.isDefaultPartition(record.key(), record.partition(), count);
+        return formerCounts.get(0) > 1
+                && (record.partition() >= formerCounts.get(0)
+                        || (isDefaultPartition.test(windows.length)
+                                && formerCounts.stream().noneMatch(isDefaultPartition::test)));
+    }
+
+    private Entry getHead(int partition) {
+        return Objects.requireNonNull(windows[partition].peekEntry());
     }
 
     /** Returns a record of the same key that precedes {@code head}, from the other partition with the earliest head, or null. */
-    private @Nullable Entry findPredecessor(Entry head) {
-        Entry predecessor = null;
-        if (head.key() != null) {
-            for (ArrayDeque<Entry> queue : Objects.requireNonNull(entriesByKey.get(head.key()))) {
-                Entry other = queue.getFirst();
-                if (other.record().partition() != head.record().partition()
-                        && isEarlier(other, head)
-                        && (predecessor == null
-                                || getHead(other).record().timestamp()
-                                        < getHead(predecessor).record().timestamp())) {
-                    predecessor = other;
-                }
-            }
+    private @Nullable KeyRecord findPredecessor(Entry head) {
+        if (head.key() == null) {
+            return null;
         }
-        return predecessor;
+        Map<Integer, KeyRecord> recordsByPartition = new HashMap<>();
+        for (KeyIndex.Location next : backlog.findNextRecords(head.record().key())) {
+            recordsByPartition.put(
+                    next.partition(),
+                    new KeyRecord(
+                            next.partition(), findSampleIndex(next.partition(), next.offset()), next.timestamp()));
+        }
+        for (ArrayDeque<Entry> queue : Objects.requireNonNull(entriesByKey.get(head.key()))) {
+            Entry next = queue.getFirst();
+            int partition = next.record().partition();
+            recordsByPartition.put(
+                    partition,
+                    new KeyRecord(partition, next.sampleIndex(), next.record().timestamp()));
+        }
+        recordsByPartition.remove(head.record().partition());
+        return recordsByPartition.values().stream()
+                .filter(other -> isEarlier(other, head))
+                .min(Comparator.comparingLong(
+                        other -> getHead(other.partition).record().timestamp()))
+                .orElse(null);
     }
 
     /** Compares two records of one key. Without other evidence, a producer has moved the key to its present partition. */
-    private boolean isEarlier(Entry first, Entry second) {
-        if (Math.abs(first.sampleIndex() - second.sampleIndex()) > 1) {
-            return first.sampleIndex() < second.sampleIndex();
+    private boolean isEarlier(KeyRecord first, Entry second) {
+        ConsumerRecord<byte[], byte[]> record = second.record();
+        if (Math.abs(first.sampleIndex - second.sampleIndex()) > 1) {
+            return first.sampleIndex < second.sampleIndex();
         }
-        if (first.record().timestamp() != second.record().timestamp()) {
-            return first.record().timestamp() < second.record().timestamp();
+        if (first.timestamp != record.timestamp()) {
+            return first.timestamp < record.timestamp();
         }
-        boolean isSecondMoved = isInPresentPartition(second.record());
-        return isInPresentPartition(first.record()) == isSecondMoved
-                ? first.record().partition() < second.record().partition()
+        boolean isSecondMoved = KeyPlacement.isDefaultPartition(record.key(), record.partition(), windows.length);
+        return KeyPlacement.isDefaultPartition(record.key(), first.partition, windows.length) == isSecondMoved
+                ? first.partition < record.partition()
                 : isSecondMoved;
-    }
-
-    private boolean isInPresentPartition(ConsumerRecord<byte[], byte[]> record) {
-        return KeyPlacement.isDefaultPartition(record.key(), record.partition(), windows.length);
     }
 
     private ConsumerRecord<byte[], byte[]> removeHead(Entry head) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -258,6 +259,30 @@ class AddedPartitionTest extends BrokerFixture {
             broker.deleteRecords(new TopicPartition(topic, 1), largeOffset);
 
             assertThat(reader.readThrough(largeValue)).hasSize(3);
+        }
+    }
+
+    /** A window holds about 25 of the misdated records, and an index on the heap does not hold the small ones. */
+    @Test
+    void scansBeyondWindowsForEarlierRecordsOfKeys() throws Exception {
+        createEmptyTopic(64);
+        List<ProducerRecord<String, String>> records = new ArrayList<>();
+        for (int index = 0; index < 600; index++) {
+            records.add(new ProducerRecord<>(topic, 0, START_MILLIS + 30_000, "large-" + index, "v".repeat(10_000)));
+        }
+        for (int index = 0; index < 140_000; index++) {
+            records.add(new ProducerRecord<>(topic, 0, START_MILLIS + 30_000, "small-" + index, "0"));
+        }
+        for (int index = 0; index < KEY_COUNT; index++) {
+            records.add(new ProducerRecord<>(topic, 0, START_MILLIS, "key-" + index, "1"));
+            records.add(new ProducerRecord<>(topic, 40, START_MILLIS + 1000, "key-" + index, "2"));
+        }
+        broker.produceRecords(records);
+        source.setAlignment(new ManualAlignment(List.of(32, 64)));
+        try (TestReader reader = openReader()) {
+            reader.pollUntil(() -> reader.records.size() == records.size());
+
+            assertKeyOrder(reader);
         }
     }
 

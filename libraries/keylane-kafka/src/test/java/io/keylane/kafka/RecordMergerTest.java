@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +16,10 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,9 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecordMergerTest {
     private static final int PARTITION_COUNT = 3;
 
-    /** A window holds about 40 records. */
-    private final RecordMerger merger =
-            new RecordMerger(new long[PARTITION_COUNT], List.of(2), PARTITION_COUNT * 16_000, 50_000);
+    private RecordMerger merger;
+    private int indexedCount;
 
     private final List<List<ConsumerRecord<byte[], byte[]>>> logs = IntStream.range(0, PARTITION_COUNT)
             .<List<ConsumerRecord<byte[], byte[]>>>mapToObj(partition -> new ArrayList<>())
@@ -36,6 +39,17 @@ class RecordMergerTest {
     private final List<ConsumerRecord<byte[], byte[]>> polled = new ArrayList<>();
     private int writtenCount;
     private long clockMillis = 10_000_000;
+
+    /** A window holds about 40 records, and the index about 370 before it needs a file. */
+    @BeforeEach
+    void createMerger(@TempDir Path directory) {
+        merger = new RecordMerger(new long[PARTITION_COUNT], List.of(2), PARTITION_COUNT * 16_000, 50_000, directory);
+    }
+
+    @AfterEach
+    void closeMerger() {
+        merger.close();
+    }
 
     static LongStream generateSeeds() {
         return LongStream.range(0, 50);
@@ -123,10 +137,10 @@ class RecordMergerTest {
         appendRecord(2, "card", 2);
         addSample(new long[] {0, 0, 1});
         addRecords(2);
-        assertThat(merger.pollRecord(this::addRecords)).isNull();
+        assertThat(merger.pollRecord()).isNull();
         takeSample();
         takeSample();
-        assertThat(merger.pollRecord(this::addRecords)).isNull();
+        assertThat(merger.pollRecord()).isNull();
 
         drainLogs();
         assertKeyOrder();
@@ -185,14 +199,12 @@ class RecordMergerTest {
         assertKeyOrder();
     }
 
-    /** Expected to fail: within the look-ahead, the logs equal those in which the key's second record has a future timestamp. */
     @Test
     void keepsOrderOfKeyAheadOfDelayedRecordsInBacklogOfOtherPartitioner() {
         appendKeyAheadOfDelayedRecords(1, false);
         drainLogs();
 
-        assertThat(polled).hasSize(writtenCount);
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertKeyOrder);
+        assertKeyOrder();
     }
 
     @ParameterizedTest(name = "futureMillis={0} sampleMillis={1}")
@@ -235,20 +247,76 @@ class RecordMergerTest {
         assertKeyOrder("card");
     }
 
-    @Test
-    void extendsWindowThatHasMostlyFutureRecords() {
-        mergeKeyBehindFutureRecords(30);
+    @ParameterizedTest
+    @ValueSource(ints = {30, 100, 500, 5000})
+    void keepsOrderOfKeyBehindRunOfFutureRecords(int futureCount) {
+        mergeKeyBehindFutureRecords(futureCount);
 
         assertKeyOrder();
     }
 
-    /** Expected to fail: an extended window holds 70 records, all of which are misdated. */
-    @Test
-    void keepsOrderOfKeyBehindFutureRecordsThatFillExtendedWindow() {
-        mergeKeyBehindFutureRecords(100);
+    /** Each step moves a card. The clocks of other keys are wrong for long runs, and no sample orders the first half. */
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void keepsOrderOfKeysAmongRunsOfMisdatedRecords(long seed) {
+        var random = new Random(seed);
+        for (int step = 0; step < 1000; step++) {
+            int partition = random.nextInt(PARTITION_COUNT);
+            if (random.nextInt(40) == 0) {
+                long skewMillis = (random.nextBoolean() ? 1L : -1L) << random.nextInt(20);
+                for (int count = random.nextInt(200); count > 0; count--) {
+                    appendRecord(partition, "misdated-" + writtenCount, 1_000_000 + step + skewMillis);
+                }
+            }
+            appendRecord(partition, "card-" + random.nextInt(200), 1_000_000 + step);
+            if (step > 500 && random.nextInt(100) == 0) {
+                takeSample();
+            }
+        }
+        drainLogs();
 
-        assertThat(polled).hasSize(writtenCount);
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertKeyOrder);
+        assertKeyOrder();
+    }
+
+    /** All timestamps are correct. Each pause of a partition is followed by the merchants' records that were sent during it. */
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void keepsOrderOfAcknowledgedKeysAfterPausesWithSharedKeys(long seed) {
+        var random = new Random(seed);
+        for (long timeMillis = 20_000; timeMillis < 40_000; timeMillis += 10) {
+            int partition = random.nextInt(PARTITION_COUNT);
+            appendRecord(partition, "card-" + random.nextInt(200), timeMillis);
+            for (int count = random.nextInt(100) == 0 ? random.nextInt(200) : 0; count > 0; count--) {
+                appendRecord(partition, "merchant-" + random.nextInt(50), timeMillis - 20L * count);
+            }
+        }
+        drainLogs();
+
+        assertKeyOrder("card-");
+    }
+
+    @Test
+    void indexesNoRecordOfBacklogWithAscendingTimestamps() {
+        IntStream.range(0, 3000).forEach(index -> appendRecord(index % PARTITION_COUNT, "card-" + index % 7, index));
+        drainLogs();
+
+        assertKeyOrder();
+        assertThat(indexedCount).isZero();
+    }
+
+    /** The card's first record is later by its timestamp and beyond its window, and another key pulls the second one forward. */
+    @Test
+    void prefersSamplesToTimestampsBeyondWindow() {
+        appendRecord(2, "merchant", 20);
+        IntStream.range(0, 200).forEach(index -> appendRecord(0, "other", 5000 + index));
+        appendRecord(0, "card", 9000);
+        addSample(new long[] {201, 0, 0});
+        appendRecord(1, "card", 1000);
+        appendRecord(1, "merchant", 10);
+        addSample(new long[] {201, 0, 1});
+        drainLogs();
+
+        assertKeyOrder("card");
     }
 
     /** Expected to fail: the order of appending overrides timestamps, although here they have the order of sending. */
@@ -320,22 +388,17 @@ class RecordMergerTest {
         assertKeyOrder();
     }
 
-    /** Expected to fail: without a sample between two records, only timestamps within the look-ahead order them. */
+    /** Expected to fail: without a sample between two records, only timestamps order them. */
     @ParameterizedTest(name = "{0}")
-    @CsvSource({
-        "reversed timestamps, 0, 2, 999, 0",
-        "equal timestamps and a producer with the former count, 2, 0, 1000, 0",
-        "misdated look-ahead, 0, 2, 1001, 500"
-    })
+    @CsvSource({"reversed timestamps, 0, 2, 999", "equal timestamps and a producer with the former count, 2, 0, 1000"})
     void keepsOrderOfMovedKeyWithoutUsableTimestamps(
-            String description, int firstPartition, int secondPartition, long secondTimestamp, int misdatedCount) {
+            String description, int firstPartition, int secondPartition, long secondTimestamp) {
         String key = IntStream.range(0, 1000)
                 .mapToObj(index -> "card-" + index)
                 .filter(name -> RecordPartitioner.hashKey(name.getBytes(UTF_8), 2) == 0
                         && RecordPartitioner.hashKey(name.getBytes(UTF_8), 3) == 2)
                 .findFirst()
                 .orElseThrow();
-        IntStream.range(0, misdatedCount).forEach(index -> appendRecord(firstPartition, "misdated", 30_000));
         appendRecord(firstPartition, key, 1000);
         appendRecord(secondPartition, key, secondTimestamp);
         drainLogs();
@@ -429,15 +492,21 @@ class RecordMergerTest {
         }
     }
 
-    /** Returns whether there was any record. */
+    /** Returns whether there was any record or scan. */
     private boolean pollRecords() {
         int formerCount = polled.size();
-        for (var record = merger.pollRecord(this::addRecords);
-                record != null;
-                record = merger.pollRecord(this::addRecords)) {
+        for (var record = merger.pollRecord(); record != null; record = merger.pollRecord()) {
             polled.add(record);
         }
-        return polled.size() > formerCount;
+        BacklogIndex.ScanRequest request = merger.getScanRequest();
+        for (int partition = 0; request != null && partition < PARTITION_COUNT; partition++) {
+            for (long offset = request.startOffsets()[partition]; offset < request.endOffsets()[partition]; offset++) {
+                merger.getBacklogIndex()
+                        .addRecord(request.pass(), logs.get(partition).get((int) offset));
+                indexedCount += request.pass() == BacklogIndex.Pass.KEYS ? 1 : 0;
+            }
+        }
+        return polled.size() > formerCount || request != null;
     }
 
     private void drainLogs() {

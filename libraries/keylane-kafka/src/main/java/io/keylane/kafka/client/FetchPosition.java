@@ -43,7 +43,7 @@ final class FetchPosition {
     private int missingOffsetEpoch = NO_EPOCH;
 
     private long confirmedEndOffset;
-    private long lastStableOffset;
+    private long lastStableOffset = Long.MAX_VALUE;
 
     /** The lowest confirmed end offset that the target has not reached, or {@link Long#MAX_VALUE}. */
     private long pendingEndOffset = Long.MAX_VALUE;
@@ -94,7 +94,7 @@ final class FetchPosition {
         return isProbe;
     }
 
-    /** Returns whether the last response has shown committed records from {@code offset} on. */
+    /** Returns whether the last response has shown committed records from {@code offset} on, or there was none. */
     boolean hasBacklog() {
         return lastStableOffset > offset;
     }
