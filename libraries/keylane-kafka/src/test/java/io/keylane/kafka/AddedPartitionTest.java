@@ -360,7 +360,7 @@ class AddedPartitionTest extends BrokerFixture {
         valuesByKey.forEach((key, values) -> assertThat(values).as(key).isSorted());
     }
 
-    private static final class ManualAlignment implements ReaderAlignment {
+    static final class ManualAlignment implements ReaderAlignment {
         final List<Integer> partitionCounts;
         volatile boolean hasAddedPartitions;
         boolean isFinished;

@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fraudchecker.broker.ReplicatedKafka;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,8 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreatePartitionsRequest;
+import org.apache.kafka.common.requests.CreatePartitionsResponse;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +75,71 @@ class FaultyBrokerTest {
             kafka.setControllerReachable(FAULTY_BROKER_ID, true);
             kafka.awaitActiveBrokers(ReplicatedKafka.BROKER_IDS);
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void holdsRecordsWhileOnlyBrokersWithoutControllerAnswer() throws Exception {
+        String topic = "hidden-addition";
+        try (var session = new AdminSession(new ClientProperties(kafka.getAddress(1), Map.of()))) {
+            session.sendRequest(admin -> admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(1)))))
+                    .all());
+        }
+        KafkaCluster cluster =
+                KafkaCluster.builder(kafka.getAddress(FAULTY_BROKER_ID)).build();
+        List<PartitionOffset> starts =
+                KafkaSource.builder(cluster, topic).build().discoverPartitions();
+        Map<String, Object> config = Map.of("bootstrap.servers", kafka.getAddress(1));
+        try (var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>(topic, "key", "value")).get();
+        }
+        try {
+            kafka.setControllerReachable(1, false);
+            kafka.setControllerReachable(2, false);
+            addPartitionThroughFaultyBroker(cluster.getProperties(), topic);
+            kafka.setPaused(FAULTY_BROKER_ID, true);
+            var alignment = new AddedPartitionTest.ManualAlignment(List.of(1));
+            KafkaSource source = createUnconnectedSource(topic);
+            source.setAlignment(alignment);
+            try (var reader = new TestReader(source, starts)) {
+                reader.awaitEndOffset(1);
+                Thread.sleep(500);
+                assertThat(reader.readAvailableRecords()).isEmpty();
+
+                kafka.setControllerReachable(2, true);
+                reader.pollUntil(() -> alignment.hasAddedPartitions);
+                assertThat(reader.records).isEmpty();
+            }
+        } finally {
+            kafka.setPaused(FAULTY_BROKER_ID, false);
+            kafka.setControllerReachable(1, true);
+            kafka.setControllerReachable(2, true);
+            kafka.awaitActiveBrokers(ReplicatedKafka.BROKER_IDS);
+        }
+    }
+
+    /** Its clients have no metadata yet. */
+    private static KafkaSource createUnconnectedSource(String topic) {
+        KafkaCluster cluster = KafkaCluster.builder(kafka.getAddress(1))
+                .setProperty("client.id", topic)
+                .build();
+        return KafkaSource.builder(cluster, topic).build();
+    }
+
+    /** The admin client may choose a broker without a controller. */
+    private static void addPartitionThroughFaultyBroker(ClientProperties properties, String topic) {
+        var request = new CreatePartitionsRequestData().setTimeoutMs(10_000);
+        var assignment = new CreatePartitionsAssignment().setBrokerIds(List.of(FAULTY_BROKER_ID));
+        request.topics()
+                .add(new CreatePartitionsTopic().setName(topic).setCount(2).setAssignments(List.of(assignment)));
+        String address = kafka.getAddress(FAULTY_BROKER_ID);
+        var node = new Node(FAULTY_BROKER_ID, Utils.getHost(address), Utils.getPort(address));
+        CreatePartitionsResponse response = SharedClients.forProperties(properties)
+                .runRequests(
+                        "add a partition",
+                        retries -> retries.callBroker(
+                                node, new CreatePartitionsRequest.Builder(request), CreatePartitionsResponse.class));
+        assertThat(response.errorCounts()).containsOnlyKeys(Errors.NONE);
     }
 
     private static final class OpenTopic implements AutoCloseable {

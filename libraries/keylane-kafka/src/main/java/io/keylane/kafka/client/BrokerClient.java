@@ -70,6 +70,11 @@ public final class BrokerClient implements AutoCloseable {
         return new Node(Integer.MAX_VALUE - node.id(), node.host(), node.port());
     }
 
+    /** Returns {@code node} under a third id, for requests that block the connection while the broker has no controller. */
+    static Node toForwardingConnection(Node node) {
+        return new Node(-1 - node.id(), node.host(), node.port());
+    }
+
     void abandonCalls(Node node) {
         connections.abandonCalls(node::equals);
     }
@@ -81,8 +86,9 @@ public final class BrokerClient implements AutoCloseable {
             throw new InterruptException(new InterruptedException());
         }
         Map<Integer, Node> brokers = getView().brokers();
-        boolean hasEndedCall = connections.abandonCalls(
-                node -> !brokers.containsKey(node.id()) && !brokers.containsKey(Integer.MAX_VALUE - node.id()));
+        boolean hasEndedCall = connections.abandonCalls(node -> !brokers.containsKey(node.id())
+                && !brokers.containsKey(Integer.MAX_VALUE - node.id())
+                && !brokers.containsKey(-1 - node.id()));
         connections.pollConnections(hasEndedCall ? 0 : Math.min(timeoutMillis, MAX_POLL_MILLIS));
     }
 

@@ -22,7 +22,6 @@ final class GrowthMonitor {
     private final String topic;
     private final List<HeldRecords> unchecked = new ArrayList<>();
     private @Nullable Check check;
-    private long retryMillis = Long.MIN_VALUE;
 
     /** A lower bound. */
     private int partitionCount;
@@ -54,28 +53,24 @@ final class GrowthMonitor {
         Check running = check;
         if (running != null && running.query.pollCompletion(nowMillis)) {
             check = null;
-            completeCheck(running, nowMillis);
+            completeCheck(running);
         }
-        if (check == null && !unchecked.isEmpty() && nowMillis >= retryMillis) {
-            var query = new PartitionCountCheck(client, new TopicPartition(topic, partitionCount));
+        if (check == null && !unchecked.isEmpty()) {
+            var query = new PartitionCountCheck(client, new TopicPartition(topic, partitionCount), nowMillis);
             check = new Check(List.copyOf(unchecked), partitionCount, query);
             unchecked.clear();
             query.pollCompletion(nowMillis);
         }
     }
 
-    private void completeCheck(Check completed, long nowMillis) {
-        if (completed.query.isPartitionAbsent()) {
-            completed.held.forEach(held -> held.release.accept(completed.partitionCount));
-            completed.held.forEach(held -> held.target.flushRecords());
-            return;
-        }
-        unchecked.addAll(completed.held);
+    private void completeCheck(Check completed) {
         if (completed.query.isPartitionFound()) {
+            unchecked.addAll(completed.held);
             observePartitionCount(completed.partitionCount + 1);
             client.requestMetadata();
         } else {
-            retryMillis = nowMillis + client.computeBackoffMillis(1);
+            completed.held.forEach(held -> held.release.accept(completed.partitionCount));
+            completed.held.forEach(held -> held.target.flushRecords());
         }
     }
 }

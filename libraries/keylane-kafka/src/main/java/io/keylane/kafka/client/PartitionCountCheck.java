@@ -1,72 +1,128 @@
 package io.keylane.kafka.client;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeQuorumResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /**
  * Asks whether the partition after the last known one exists, without blocking. Any broker tells that in its answer to {@code ListOffsets},
- * whose size, unlike that of metadata, is independent of the partition count. It needs the answers of two brokers, if there are two,
- * because one that has lost its controller knows no new partition.
+ * whose size, unlike that of metadata, is independent of the partition count.
+ *
+ * <p>A broker that has lost its controller knows no new partition. So the check needs the answers of all brokers that are not fenced, or a
+ * later one of a broker that the active controller reports to have its whole metadata log.
  */
 final class PartitionCountCheck {
-    /** Brokers learn of a partition at different times, and a producer may have asked the first. */
-    private static final int PREFERRED_RESPONSE_COUNT = 3;
-
-    private static final int REQUIRED_RESPONSE_COUNT = 2;
-
-    /** After this time, the required responses suffice. Without them, one more broker is asked. */
+    /** After this time, a missing answer makes the check ask the controller. Failed calls are repeated at this interval. */
     private static final long HEDGE_DELAY_MILLIS = 50;
+
+    /** This many answers suffice if the controller refuses its report. */
+    private static final int FALLBACK_RESPONSE_COUNT = 2;
 
     private final BrokerClient client;
     private final TopicPartition partition;
-    private final ArrayDeque<Node> unaskedNodes;
-    private final List<BrokerCall> calls = new ArrayList<>();
-    private long lastCallMillis;
-    private int responseCount;
+    private final Map<Integer, BrokerCall> callsByBrokerId = new HashMap<>();
+    private final Map<Integer, BrokerCall> quorumCallsByBrokerId = new HashMap<>();
+
+    /** The brokers that lack the partition, in the order of their answers. */
+    private final Set<Integer> answeredIds = new LinkedHashSet<>();
+
+    /** Those of {@code answeredIds} that are asked again after the controller's report. */
+    private final Set<Integer> currentIds = new HashSet<>();
+
+    private long nextCallMillis = Long.MIN_VALUE;
+    private long nextQuorumMillis;
+    private boolean isQuorumRefused;
+    private boolean hasCurrentAnswer;
     private boolean isPartitionFound;
 
-    PartitionCountCheck(BrokerClient client, TopicPartition partition) {
+    PartitionCountCheck(BrokerClient client, TopicPartition partition, long nowMillis) {
         this.client = client;
         this.partition = partition;
-        unaskedNodes = new ArrayDeque<>(client.getView().responsiveBrokers());
+        ClusterView view = client.getView();
+        boolean hasSilentBroker =
+                view.responsiveBrokers().size() < view.brokers().size();
+        nextQuorumMillis = nowMillis + (hasSilentBroker ? 0 : HEDGE_DELAY_MILLIS);
     }
 
     /** Starts calls and reads responses. Returns whether the result is final. */
     boolean pollCompletion(long nowMillis) {
-        calls.removeIf(this::tryReadResponse);
-        if (isPartitionFound || (responseCount >= REQUIRED_RESPONSE_COUNT && isHedgeDue(nowMillis))) {
+        callsByBrokerId.entrySet().removeIf(entry -> tryReadResponse(entry.getKey(), entry.getValue()));
+        quorumCallsByBrokerId.values().removeIf(this::tryReadQuorum);
+        ClusterView view = client.getView();
+        if (isPartitionFound || hasCurrentAnswer || hasEnoughAnswers(view)) {
+            quorumCallsByBrokerId.values().forEach(call -> client.abandonCalls(call.getNode()));
             return true;
         }
-        while (!unaskedNodes.isEmpty()
-                && (responseCount + calls.size() < PREFERRED_RESPONSE_COUNT || isHedgeDue(nowMillis))) {
-            lastCallMillis = nowMillis;
-            calls.add(client.startCall(BrokerClient.toSecondConnection(unaskedNodes.remove()), createRequest()));
+        if (nowMillis >= nextCallMillis) {
+            nextCallMillis = nowMillis + HEDGE_DELAY_MILLIS;
+            for (Node node : view.responsiveBrokers()) {
+                if (!answeredIds.contains(node.id()) || currentIds.contains(node.id())) {
+                    callsByBrokerId.computeIfAbsent(
+                            node.id(),
+                            unused -> client.startCall(BrokerClient.toSecondConnection(node), createRequest()));
+                }
+            }
         }
-        return calls.isEmpty();
+        if (nowMillis >= nextQuorumMillis && !isQuorumRefused) {
+            startQuorumCall(view, nowMillis);
+        }
+        return false;
     }
 
     boolean isPartitionFound() {
         return isPartitionFound;
     }
 
-    /** Returns false also if no broker has answered. */
-    boolean isPartitionAbsent() {
-        return responseCount > 0 && !isPartitionFound;
+    private boolean hasEnoughAnswers(ClusterView view) {
+        int fallbackCount =
+                Math.min(FALLBACK_RESPONSE_COUNT, view.responsiveBrokers().size());
+        return !answeredIds.isEmpty()
+                && (answeredIds.containsAll(view.brokers().keySet())
+                        || (isQuorumRefused && answeredIds.size() >= fallbackCount));
     }
 
-    private boolean isHedgeDue(long nowMillis) {
-        return nowMillis - lastCallMillis > HEDGE_DELAY_MILLIS;
+    private void startQuorumCall(ClusterView view, long nowMillis) {
+        for (int brokerId : answeredIds) {
+            Node node = view.brokers().get(brokerId);
+            if (node != null && !quorumCallsByBrokerId.containsKey(brokerId)) {
+                nextQuorumMillis = nowMillis + HEDGE_DELAY_MILLIS;
+                quorumCallsByBrokerId.put(
+                        brokerId,
+                        client.startCall(BrokerClient.toForwardingConnection(node), MetadataQuorum.createRequest()));
+                return;
+            }
+        }
+    }
+
+    /** The controller itself refuses a client without Describe on the cluster, so that too shows a broker that has not lost it. */
+    private boolean tryReadQuorum(BrokerCall call) {
+        try {
+            DescribeQuorumResponse response = call.getResponse(DescribeQuorumResponse.class);
+            if (response != null) {
+                isQuorumRefused |= response.errorCounts().containsKey(Errors.CLUSTER_AUTHORIZATION_FAILED);
+                Set<Integer> reportedIds = MetadataQuorum.findCurrentBrokerIds(response.data());
+                if (currentIds.addAll(
+                        answeredIds.stream().filter(reportedIds::contains).toList())) {
+                    nextCallMillis = Long.MIN_VALUE;
+                }
+            }
+        } catch (UnsupportedVersionException exception) {
+            // A cluster with ZooKeeper has no quorum.
+            isQuorumRefused = true;
+        }
+        return call.isDone();
     }
 
     private ListOffsetsRequest.Builder createRequest() {
@@ -77,11 +133,14 @@ final class PartitionCountCheck {
                 .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(Map.of(partition, query)));
     }
 
-    private boolean tryReadResponse(BrokerCall call) {
+    private boolean tryReadResponse(int brokerId, BrokerCall call) {
         ListOffsetsResponse response = call.getResponse(ListOffsetsResponse.class);
         if (response != null) {
             switch (Errors.forCode(response.topics().get(0).partitions().get(0).errorCode())) {
-                case UNKNOWN_TOPIC_OR_PARTITION -> responseCount++;
+                case UNKNOWN_TOPIC_OR_PARTITION -> {
+                    answeredIds.add(brokerId);
+                    hasCurrentAnswer |= currentIds.contains(brokerId);
+                }
                 case NONE, NOT_LEADER_OR_FOLLOWER, OFFSET_NOT_AVAILABLE, KAFKA_STORAGE_ERROR -> isPartitionFound = true;
                 case TOPIC_AUTHORIZATION_FAILED -> throw new TopicAuthorizationException(Set.of(partition.topic()));
                 default -> {}
