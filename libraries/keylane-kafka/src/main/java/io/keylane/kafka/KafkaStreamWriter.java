@@ -110,19 +110,24 @@ final class KafkaStreamWriter implements StreamWriter {
         int storedBytes = reader.getRemainingBytes();
         OutputRecord record = decoder.decodeRecord(reader);
         int partition = decoder.getPartition();
-        if (partition == RecordDecoder.NO_PARTITION || isPartitionReplaced(partition, target)) {
+        if (partition == RecordDecoder.NO_PARTITION) {
             partition = selectPartition(record, target);
+        } else if (isPartitionReplaced(partition, target)) {
+            // A user's partitioner needs the key's object, which is not stored. Records that it has put together stay
+            // together.
+            partition = hasUserPartitioner
+                    ? partition % target.getPartitionCount(decoder.getTopic())
+                    : selectPartition(record, target);
         }
         target.appendRecord(decoder.getTopic(), partition, record, storedBytes);
     }
 
-    /** A user's partitioner needs the key's object, which is not stored. */
     private boolean isPartitionReplaced(int partition, RecordTarget target) {
         String topic = decoder.getTopic();
         if (partition >= missingPartitionsByTopic.getOrDefault(topic, Integer.MAX_VALUE)) {
             return true;
         }
-        boolean isReplaced = !hasUserPartitioner && target.canReplacePartition(topic, partition);
+        boolean isReplaced = target.canReplacePartition(topic, partition);
         if (isReplaced) {
             missingPartitionsByTopic.put(topic, partition);
         }

@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
@@ -140,6 +141,18 @@ class AddedPartitionTest extends BrokerFixture {
                 .mapToObj(index -> new ProducerRecord<>(topic, "key-" + index, "0"))
                 .toList());
         assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
+    }
+
+    /** Expected to fail: a producer may still have the former count, but Kafka shows the same as for a topic that never grew. */
+    @Test
+    void suspectsAdditionToTopicWithoutRecords() {
+        createEmptyTopic(2);
+        broker.setPartitionCount(topic, 3);
+
+        KeyMovement movement = source.discoverKeyMovement();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(movement).isEqualTo(KeyMovement.POSSIBLY_MOVED));
     }
 
     @Test

@@ -437,8 +437,16 @@ class KafkaSinkTest extends BrokerFixture {
         }
     }
 
-    @Test
-    void publishesStoredRecordsOfPartitionThatRecreatedTopicLacks() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publishesStoredRecordsOfPartitionThatRecreatedTopicLacks(boolean hasUserPartitioner) throws Exception {
+        if (hasUserPartitioner) {
+            sink = openSink(
+                    createClusterBuilder(broker.getAddress())
+                            .setProperty("partitioner.class", RoundRobinPartitioner.class.getName())
+                            .build(),
+                    topic);
+        }
         try (StreamWriter writer = openStream(0)) {
             EncodedRecords records = consumer -> List.of(0, 3, 2).forEach(partition -> {
                 ByteWriter stored = new ByteWriter();

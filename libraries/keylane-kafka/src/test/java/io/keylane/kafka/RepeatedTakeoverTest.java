@@ -2,6 +2,8 @@ package io.keylane.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -167,6 +169,27 @@ class RepeatedTakeoverTest extends BrokerFixture {
 
             assertProgressAtEachTakeover(isCommitted ? 1 : 0);
         }
+    }
+
+    /** Expected to fail: the marker of Kafka 4.0.0, two epochs later, may also belong to the next transaction. */
+    @Test
+    void continuesAfterAbortThatRaisedEpochTwiceAndOutputWasDeleted() throws Exception {
+        crashBeforeCommit(this::publishValue);
+        writeAbortMarker(progressPartition, 2, 0);
+        writeAbortMarker(new TopicPartition(topic, 0), 2, 0);
+        try (AdminSession session = broker.openAdmin()) {
+            broker.setProducerEpoch(
+                    "keylane-" + topic + "-0",
+                    session.describeProducers(progressPartition).get(0).producerEpoch() - 1);
+        }
+        openStream().close();
+        deleteOutput();
+        broker.expireProducerStates(new TopicPartition(topic, 0));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() ->
+                        assertThatCode(() -> assertProgressAtEachTakeover(0)).doesNotThrowAnyException())
+                .withMessageContaining("Cannot tell");
     }
 
     @Test

@@ -77,8 +77,12 @@ final class StreamRecovery {
             Uuid currentId = topicIds.get(topic.name());
             if (currentId == null ? topic.positions().isEmpty() : currentId.equals(topic.id())) {
                 resolvedTopics.add(resolveTopic(topic, uncommitted, hasSameProducer));
-            } else if (currentId != null && topic.usesSequences() && hasProducerState(topic, record.producerId())) {
-                resolvedTopics.add(resolveTopic(moveToRecreatedTopic(topic, currentId), uncommitted, hasSameProducer));
+            } else if (currentId != null && topic.usesSequences()) {
+                boolean hasRecords = hasProducerState(topic, record.producerId());
+                if (hasRecords || (!record.isSealed() && hasAllPartitions(topic))) {
+                    resolvedTopics.add(resolveTopic(
+                            moveToRecreatedTopic(topic, currentId, hasRecords), uncommitted, hasSameProducer));
+                }
             }
         }
         byte[] progress = uncommitted.isEmpty() ? record.progress() : record.previousProgress();
@@ -186,8 +190,17 @@ final class StreamRecovery {
                         && entry.getValue().findState(producerId) != null);
     }
 
-    /** Kafka 4.0 appends a batch to whichever topic has its name. The stream keeps its counts, so that it drops those records. */
-    private ProgressRecord.Topic moveToRecreatedTopic(ProgressRecord.Topic topic, Uuid currentId) {
+    /** Otherwise stored records may need another partition, which only transactions permit. */
+    private boolean hasAllPartitions(ProgressRecord.Topic topic) {
+        return topic.positions().stream()
+                .allMatch(position -> states.containsKey(new TopicPartition(topic.name(), position.partition())));
+    }
+
+    /**
+     * Kafka 4.0 appends a batch to whichever topic has its name. The stream keeps its counts and sequences, so that it drops those records,
+     * and Kafka refuses a batch that is still in flight. Without a search offset, a progress record precedes the first batch.
+     */
+    private ProgressRecord.Topic moveToRecreatedTopic(ProgressRecord.Topic topic, Uuid currentId, boolean hasRecords) {
         List<ProgressRecord.Position> positions = topic.positions().stream()
                 .filter(position -> states.containsKey(new TopicPartition(topic.name(), position.partition())))
                 .map(position -> new ProgressRecord.Position(
@@ -196,7 +209,7 @@ final class StreamRecovery {
                         position.previousCount(),
                         position.confirmedCount(),
                         ProgressRecord.Position.NO_OFFSET,
-                        /* searchOffset= */ 0,
+                        /* searchOffset= */ hasRecords ? 0 : ProgressRecord.Position.NO_OFFSET,
                         position.transactionEpoch()))
                 .toList();
         return new ProgressRecord.Topic(topic.name(), currentId, true, topic.partitionCount(), positions);

@@ -2,6 +2,7 @@ package io.keylane.transfer.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -127,6 +128,21 @@ class StoredKeyTest {
         assertThat(upgraded.bindMapKeySerializer(0, state).toBytes(key))
                 .asString()
                 .isEqualTo("{\"id\":2,\"bank\":1}");
+    }
+
+    /** Expected to fail: both keys may have state already, which only the user can merge. */
+    @Test
+    void writesEqualTreesAsOneKeyInStateOfEarlierRelease() {
+        var format = JsonFormat.forClass(JsonNode.class);
+        Serializer<JsonNode> serializer = new StateCatalog(declareMap(format.getFormat(), State.NO_EXPIRY))
+                .withSchemas(declareMap(format.getKeyFormat(), State.NO_EXPIRY))
+                .bindMapKeySerializer(0, MapState.declare("days", format, Serializers.LONG));
+
+        byte[] firstKey = serializer.toBytes(format.fromJson("{\"id\":2,\"bank\":1}"));
+        byte[] secondKey = serializer.toBytes(format.fromJson("{\"bank\":1,\"id\":2}"));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(firstKey).isEqualTo(secondKey));
     }
 
     @ParameterizedTest
