@@ -6,16 +6,15 @@
 
 **Cause.** The later record was appended ahead of those that another producer had buffered during the pause. The median of its window, which is meant for [future timestamps](bug-kafka-5-moved-key-fast-clock.md), made it seconds older. No sample completes during a pause.
 
-**Fix.** With correct timestamps, merging by each partition's first record is exact: all records up to an acknowledged one were sent before the key's next. The median now overrides a timestamp only if
+**First fix.** With correct timestamps, merging by each partition's first record is exact: all records up to an acknowledged one were sent before the key's next. The median then overrode a timestamp only if
 
 - it is provably wrong: over 5 s later than the worker's clock at its sample, or over 2 minutes, the default `delivery.timeout.ms`, ahead of the median; or
 - the record is in the backlog, and nothing shows that its key has moved there. An added partition shows that, and so does the key's hash while all keys match a default partitioner.
 
 **Rejected.** Sampling the answering partitions alone: a silent partition may only be unreachable, so its records could have any time within the outage.
 
-**Remaining.** In a backlog, a key that has moved between former partitions under a custom partitioner, back to its former partition, or at an unknown former count. [The design](bug-eventtime-1-moved-keys.md#what-kafka-cannot-tell) has the two histories. In exchange, a record in an added partition's backlog that is up to 2 minutes ahead
-now delays that partition, which matters only for keys that leave it again beyond the look-ahead.
+**Fix.** That left a backlog's keys that had moved between former partitions under a custom partitioner, and let a misdated record in an added partition delay it. The [index of the backlog](bug-eventtime-1-moved-keys.md#the-index-of-the-backlog) replaced the median.
 
-**Tests.** In `RecordMergerTest`: `keepsOrderOfKeyThatIsAheadOfDelayedRecords`, `readsPastProvablyFutureRecordThatWasWrittenDuringMerge`, and the expected failure `keepsOrderOfKeyAheadOfDelayedRecordsInBacklogOfOtherPartitioner`.
+**Tests.** In `RecordMergerTest`: `keepsOrderOfKeyThatIsAheadOfDelayedRecords`, `readsPastProvablyFutureRecordThatWasWrittenDuringMerge`, and `keepsOrderOfKeyAheadOfDelayedRecordsInBacklogOfOtherPartitioner`.
 
-**Cost.** Up to four hashes of each key in a backlog. Not measured.
+**Cost.** See the index.

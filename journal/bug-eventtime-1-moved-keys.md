@@ -9,16 +9,32 @@ never expired. The rule also trusted the first timestamp of an added partition, 
 
 ## Design
 
-1. **No record passes an unknown partition.** After each fetch, up to three brokers are asked whether the next partition exists, before the records are released. Formerly
+1. **No record passes an unknown partition.** After each fetch, [all brokers](bug-order-2-two-stale-brokers.md) are asked whether the next partition exists, before the records are released. Formerly
    only the reader of partition 0 asked. If it exists, the attempt emits nothing that it has fetched since, and the worker requests a new attempt at once.
 2. **One task reads all partitions** while the attempt has former partition counts. The exchange keeps one sender's order, so nothing depends on reports, checkpoints or
    pauses, and no task waits for another. A chained operator sorts by that task's order instead of by partition.
 3. **That task merges by offsets first** (`RecordMerger`). It samples the confirmed log end offsets of all partitions every 10 ms, also under backpressure. If A was acknowledged before B was
    sent and sample N covers B, sample N + 1 covers A. So B waits until it has been compared with everything up to N + 1, which includes open transactions, and it precedes
    everything beyond.
-4. **Timestamps order the rest**, to the millisecond. Within 16 MiB of look-ahead, a record also waits for an earlier one of its Kafka key, so a misdated record of another key has no
-   effect. Beyond it, a partition counts as no later than the median of its look-ahead, unless [its first timestamp is trusted](bug-clients-3-delayed-records-reverse-moved-keys.md). A window that lies far ahead is [extended](bug-streams-3-misdated-records-exceed-window.md).
+4. **Timestamps order the remaining records of one Kafka key**, to the millisecond. A record waits for each earlier one of its key, wherever that is in the backlog; see below. Other timestamps only select among the records that wait for none.
 5. **The end is a set of offsets:** the sample taken 5.5 minutes after the attempt began. After a checkpoint beyond it, a new attempt spreads the partitions again.
+
+## The index of the backlog
+
+At first the merge saw only 16 MiB ahead, and guessed the rest from each window's median, its extension and rules of trust. A head that lies ahead is either misdated, and must run
+first, or correct after an outage, and must wait. Both look alike within a window, so each rule for one reversed keys in the other (kafka-5, streams-3, clients-3, clients-6, merge-1, order-1).
+The guesses are gone. Before a record passes a full window, `BacklogScanner` reads on:
+
+1. One pass keeps a lower bound of the timestamps from each offset on (`TimestampBounds`), in fixed memory.
+2. A second pass puts the records that those bounds do not show to be later into `KeyIndex`, by the hash of their key. Beyond two tables on the heap, it uses unlinked files.
+
+An index of the whole backlog would need disk space even for ascending timestamps. One pass for each window's keys needs none, but takes quadratic time when misdated records are spread over a backlog.
+
+The dependencies of keys that were acknowledged in turn and have correct timestamps are all true, so they form no cycle with the offsets. A cycle needs a key that was written concurrently or is misdated itself. It is broken at its earliest head,
+which is right with correct clocks. Only there does a threshold remain: a head that is over 20 s ahead of its predecessor, or 2 minutes where [a move explains it](bug-clients-6-concurrent-key-reverses-other-keys.md), counts as misdated.
+
+**Cost.** A backlog beyond the windows is fetched twice, and its disordered parts three times. Nothing is emitted during the first pass, which each attempt repeats and which waits for open transactions. A job stops if `java.io.tmpdir` lacks the space for the index.
+The backlog of 2 million records below was read at 24,000 records/s, on three cores that also ran tests.
 
 ## What Kafka cannot tell
 
@@ -31,14 +47,14 @@ opposite decisions. A and B are records of one key, and P and Q are partitions.
 | Equal timestamps | A goes to P, and B to Q in the same millisecond | The reverse, by a producer with the former count. The merge assumes the first. |
 | A retry without waiting | B is in Q. A is in the producer's buffer, and reaches P up to `delivery.timeout.ms` later. | B is in Q, and A does not exist. Waiting would delay all records by that timeout. Once A is there, the logs equal those of B, its acknowledgment, and then A with a slow clock. |
 | A producer keeps the old count for over 5.5 minutes | It is silent until the merge has ended, and then writes | It does not exist. Only an endless merge covers both; `metadata.max.age.ms` extends the time. |
-| Three brokers learn of the partition later than a producer has written to it and the worker has fetched the key's next record | As stated | No partition was added. Clients cannot read the controller's log. |
+| All reachable brokers learn of the partition later than a producer has written to it and the worker has fetched the key's next record | As stated | No partition was added. Clients cannot read the controller's log. |
+| A cycle with a head that is over 20 s ahead | The head is misdated, and the key that it encloses is in order. | The head is correct, and the other key's records were in flight together during an outage. |
+| A new job starts just after an addition, and all retained keys match the present count or the topic is empty | A producer with the old count has not written yet. It later writes A to P, and then B goes to Q. | The topic never grew, and only B is written. |
 
-Two cases are ambiguous only within a bound, so they have a fix that was not built:
-
-| Case | First history | Second history | The fix and its cost |
-|---|---|---|---|
-| In a backlog, a partition's look-ahead has records that lie ahead, and the deciding record is beyond it | They are misdated, and A is behind them. They must run first. | They are correct. One is B, and A is beyond another partition's look-ahead. They must wait. | An index of all keys of the backlog, which has no bound in memory, or one pass over the backlog for each look-ahead |
-| A new job starts just after an addition, and all retained keys match the present count or the topic is empty | A producer with the old count has not written yet | The topic never grew | A merge at the start of every job, which would then have one reader for 5.5 minutes |
+The last case has no fix short of a merge. No response of Kafka has the time at which a topic or partition was created, so the start is the same in both histories. Checking each key against its partition
+does not suffice either: B is where the present count puts it, so Q's reader has the same data in both, and a checkpoint can cover B while P's reader lags behind A. To tell them apart,
+Q's reader must wait until someone has read all other partitions up to a sample after B. That is the merge's dependency, whichever task does the reading: each new job on a new topic would stop as a whole for one slow reader,
+open transaction or unreachable partition during 5.5 minutes, against the promises that these affect only their partition. Such a check could still start a merge late, but it cannot tell an old count from a custom partitioner, and it would keep the race. It was not built.
 
 ## Rejected
 
@@ -57,6 +73,7 @@ Two cases are ambiguous only within a bound, so they have a fix that was not bui
 One run on four cores that other tests also used, with one broker, two workers of one task and default heaps: a backlog of 2 million records of 50 bytes in 1,000 partitions was read at 36,000 records/s
 with the merge, and at 243,000 without. At 5,000 records/s, an addition from 900 to 1,000 partitions caused no lag, failure or reversed key, and the partitions were spread again 5.5 minutes later.
 A new attempt in that time starts the 5.5 minutes again, and load is not rebalanced. An open transaction or an unreachable partition stops the whole source. There are two handovers instead of one.
-At all times, each worker's fetches wait for one small request to up to three brokers; that latency is not measured. `Source.setAlignment` and `ReaderAlignment` have changed.
+At all times, each worker's fetches wait for one small request to each broker; that latency is not measured. `Source.setAlignment` and `ReaderAlignment` have changed.
 
-**Expected failure.** In `RecordMergerTest`, `keepsOrderOfMovedKeyWithoutUsableTimestamps` shows reversed and equal timestamps and the look-ahead, and `keepsOrderOfSendingWhenRetryReachesFormerPartitionLate` the retry. In the other three cases the records are not merged at all, and they have no test.
+**Expected failure.** In `RecordMergerTest`, `keepsOrderOfMovedKeyWithoutUsableTimestamps` shows reversed and equal timestamps, `keepsOrderOfSendingWhenRetryReachesFormerPartitionLate` the retry, and
+`keepsOrderOfKeyInBacklogCycleAfterLongOutage` the cycle. `AddedPartitionTest.suspectsAdditionToTopicWithoutRecords` shows the new job. In the other two cases the records are not merged at all, and they have no test.

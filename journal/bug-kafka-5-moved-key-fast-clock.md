@@ -6,7 +6,7 @@
 
 **Cause.** The timestamp of a partition's next record stood for all its unread records.
 
-**Fix.** The merge of [the design](bug-eventtime-1-moved-keys.md) looks ahead, by key and by the median timestamp.
+**Fix.** The merge of [the design](bug-eventtime-1-moved-keys.md) lets a record wait for the earlier ones of its key. A median timestamp stood for those beyond its look-ahead, until the [index of the backlog](bug-eventtime-1-moved-keys.md#the-index-of-the-backlog) replaced it.
 
 **Test.** `RecordMergerTest.readsPastFutureRecordToEarlierRecordOfKey`.
 

@@ -6,10 +6,10 @@
 
 **Cause.** A head that is over 1 s ahead of a record behind it, whose key has a later record elsewhere, counted as misdated. After a pause, a correct head is that far ahead of the delayed records.
 
-**Fix.** Such a record proves nothing if it is in an added partition. Its key would have moved backward, which only concurrent producers with both counts cause.
+**First fix.** Such a record proves nothing if it is in an added partition. Its key would have moved backward, which only concurrent producers with both counts cause.
 
-**Left.** The same logs with the record in a former partition equal those of merge-1, and are still read as a misdated head.
+**Fix.** The same logs with the record in a former partition were still read as a misdated head. The [index of the backlog](bug-eventtime-1-moved-keys.md#the-index-of-the-backlog) replaced the rule.
 
-**Test.** `RecordMergerTest.keepsOrderBehindDelayedRecordsOfKeyThatBothCountsWrite`.
+**Test.** `RecordMergerTest.keepsOrderBehindDelayedRecordsOfKeyThatBothCountsWrite` and `keepsOrderOfAcknowledgedKeysAfterPausesWithSharedKeys`.
 
-**Cost.** A misdated head in an added partition can again delay a key that moves back from there.
+**Cost.** See the index.

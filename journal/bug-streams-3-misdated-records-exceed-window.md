@@ -6,10 +6,10 @@
 
 **Cause.** A partition's look-ahead was 16 MiB divided by the partition count, so those records decided its median.
 
-**Fix, in part.** Before a record passes a full window that is later than most records of its own window, that window grows by up to 4 MiB. The extensions share 16 MiB, and each ends when its window's first record is emitted.
+**First fix, in part.** Before a record passes a full window that is later than most records of its own window, that window grows by up to 4 MiB. The extensions share 16 MiB, and each ends when its window's first record is emitted.
 
-**Remaining.** A longer run, or runs in many partitions at once, still decide the median. A bounded look-ahead cannot tell such a run from a partition that really continues later. The guide has the limit.
+**Fix.** A longer run, or runs in many partitions at once, still decided the median. The [index of the backlog](bug-eventtime-1-moved-keys.md#the-index-of-the-backlog) replaced the median and the extensions.
 
-**Tests.** `RecordMergerTest.extendsWindowThatHasMostlyFutureRecords`, and the expected failure `keepsOrderOfKeyBehindFutureRecordsThatFillExtendedWindow`.
+**Tests.** `RecordMergerTest.keepsOrderOfKeyBehindRunOfFutureRecords` and `keepsOrderOfKeysAmongRunsOfMisdatedRecords`, `AddedPartitionTest.scansBeyondWindowsForEarlierRecordsOfKeys`, `KeyIndexTest`.
 
-**Cost.** Up to 16 MiB, and one more pass over the windows for each record. The time is not measured.
+**Cost.** See the index.

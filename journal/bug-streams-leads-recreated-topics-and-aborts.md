@@ -7,11 +7,14 @@
 **Cause.** Version 12 of `Produce`, the last of Kafka 4.0, names the topic. Until the writer's metadata shows the new id, a batch without a transaction goes to the new topic, which accepts any first sequence. The takeover assumed that the new topic
 had none of the stream's records, and published them again. Kafka 4.1 refuses the old id.
 
-**Fix.** If the new topic has state of the stream's producer id, the takeover keeps the old counts, and so drops those records. A batch that is still in flight during the takeover's lookup is not covered.
+**Fix.** If the new topic has state of the stream's producer id, the takeover keeps the old counts, and so drops those records.
+That missed a batch which arrives after the takeover's lookup, as from a paused worker. So the takeover now continues the sequences also without such state, and Kafka refuses whichever copy is second. It first stores the new topic's end offsets, in case the state expires.
 
-**Test.** `SequenceSinkTest.dropsReplayedRecordsThatRecreatedTopicHasAccepted`, which rewrites the request's topic id. No broker of 4.0 was run.
+**Remaining.** A topic with fewer partitions is written in transactions, since its records must [change their partitions](bug-clients-4-recreated-with-fewer-partitions.md). The old producer id cannot be fenced there: a higher epoch needs a batch with a record, or Alter on the cluster.
 
-**Cost.** None.
+**Test.** `SequenceSinkTest.dropsReplayedRecordsThatRecreatedTopicHasAccepted`, `publishesOnceIfBatchReachesRecreatedTopicAfterTakeover`, `dropsReplayedRecordsOfRecreatedTopicAfterProducerStateHasExpired` and the expected failure `publishesOnceIfBatchReachesSmallerRecreatedTopicAfterTakeover`, which rewrite the request's topic id. No broker of 4.0 was run.
+
+**Cost.** One more progress record.
 
 ## A deleted partition counts as committed if another one has a marker
 
@@ -22,4 +25,5 @@ records and the topic was then deleted, or the deletion came first. The only tra
 
 It does: when it fences a producer, its `TransactionCoordinator` stores the raised epoch, and `prepareAbortOrCommit` raises it again. 4.0.1 removes the first. `ProgressLog.Entry.isAborted` is then false, which has two effects. The takeover stores a replacement, which is harmless.
 And if retention has also removed the transaction's output, the job stops instead of publishing it again. Accepting that marker would be wrong: any version writes the same one if it omits a commit marker in the progress topic and aborts the next transaction before its progress record.
-The guide names the limit. This was read in the source of both versions, and not run.
+The marker's leader epoch does not separate them, because a coordinator omits markers by its own metadata, which may be stale.
+The guide and the README name the limit. This was read in the source of both versions, and no broker of 4.0.0 was run. The expected failure `RepeatedTakeoverTest.continuesAfterAbortThatRaisedEpochTwiceAndOutputWasDeleted` writes such markers itself.

@@ -131,6 +131,19 @@ class RecordMergerTest {
         assertKeyOrder("card");
     }
 
+    /** Expected to fail: the logs equal those of {@link #keepsOrderOfCorrectlyDatedKeyInCycleWithMisdatedKey}. */
+    @Test
+    void keepsOrderOfKeyInBacklogCycleAfterLongOutage() {
+        appendRecord(1, "merchant", 1001);
+        appendRecord(1, findKey(0, 1), 1002);
+        appendRecord(0, findKey(0, 1), 30_000);
+        appendRecord(0, "merchant", 1000);
+        drainLogs();
+
+        assertThat(polled).hasSize(writtenCount);
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertKeyOrder("key-"));
+    }
+
     @Test
     void waitsForRecordsBelowEndOffsetOfNextSample() {
         appendRecord(0, "card", 1);

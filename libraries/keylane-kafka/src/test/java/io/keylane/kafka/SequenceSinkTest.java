@@ -139,7 +139,7 @@ class SequenceSinkTest extends BrokerFixture {
     /** Kafka 4.0 identifies a batch's topic by name. The test gives the request the new topic's id instead. */
     @Test
     void dropsReplayedRecordsThatRecreatedTopicHasAccepted() throws Exception {
-        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight();
+        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(/* isWriterKilled= */ false);
         broker.produceRecords(List.of(new ProducerRecord<>(topic, "other")));
         batch.deliverRequest();
         try (StreamWriter current = openStream()) {
@@ -152,7 +152,7 @@ class SequenceSinkTest extends BrokerFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void publishesOnceIfBatchReachesRecreatedTopicAfterTakeover(boolean isBeforeReplay) throws Exception {
-        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight();
+        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(/* isWriterKilled= */ true);
         try (StreamWriter current = openStream()) {
             assertThat(current.readProgress()).containsExactly(1);
             if (isBeforeReplay) {
@@ -166,7 +166,7 @@ class SequenceSinkTest extends BrokerFixture {
 
     @Test
     void dropsReplayedRecordsOfRecreatedTopicAfterProducerStateHasExpired() throws Exception {
-        recreateTopicWithBatchInFlight();
+        recreateTopicWithBatchInFlight(/* isWriterKilled= */ true);
         try (StreamWriter second = openStream()) {
             publishValues(second, 2, "b");
         }
@@ -184,7 +184,7 @@ class SequenceSinkTest extends BrokerFixture {
         addPartitions(sink, 2);
         sink.setPartitionCounts(
                 Map.of(sink.discoverPartitionCounts().keySet().iterator().next(), 1));
-        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight();
+        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(/* isWriterKilled= */ true);
         try (StreamWriter current = openStream()) {
             publishValues(current, 2, "b");
             batch.deliverRequest();
@@ -196,7 +196,7 @@ class SequenceSinkTest extends BrokerFixture {
     }
 
     /** Returns a former writer's request with the value "b". It has the new topic's id, since Kafka 4.0 reads only the name. */
-    private RequestProxy.HeldRequest recreateTopicWithBatchInFlight() throws Exception {
+    private RequestProxy.HeldRequest recreateTopicWithBatchInFlight(boolean isWriterKilled) throws Exception {
         try (StreamWriter former = startAttempt()) {
             publishValues(former, 1, "a");
             former.storeProgress(false);
@@ -212,8 +212,11 @@ class SequenceSinkTest extends BrokerFixture {
                     1);
             int idOffset = new String(frame, ISO_8859_1).indexOf(new String(formerId, ISO_8859_1));
             System.arraycopy(getTopicIdBytes(), 0, frame, idOffset, formerId.length);
+            if (isWriterKilled) {
+                former.close();
+            }
             interception.get().client().close();
-            assertThatThrownBy(publication::get).hasMessageContaining("recreated");
+            assertThatThrownBy(publication::get).hasMessageContaining(isWriterKilled ? "closed" : "recreated");
             // It waits for the leader of the new partition.
             assertThat(source.discoverPartitions()).hasSize(1);
             return interception.get();
