@@ -1,10 +1,19 @@
 package io.keylane.engine.cache;
 
+import io.keylane.api.serialization.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** The addresses of the cache entries that one epoch wrote. */
+/** The addresses of the cache entries that one epoch wrote, and its deletes that bypass the cache. */
 public final class DirtyEntries {
+    record UncachedDeletes(int shard, ByteWriter entries, int entryCount) {}
+
     final long epoch;
+
+    /** An entry at {@code addresses} with one of their keys is a later write. */
+    final List<UncachedDeletes> uncachedDeletes = new ArrayList<>(0);
+
     int[] addresses = new int[64];
     int addressCount;
     long byteCount;
@@ -15,6 +24,11 @@ public final class DirtyEntries {
 
     public long getByteCount() {
         return byteCount;
+    }
+
+    void addDeletes(UncachedDeletes deletes) {
+        uncachedDeletes.add(deletes);
+        byteCount += deletes.entries().getSize();
     }
 
     void addEntry(int address, int entryBytes) {

@@ -4,8 +4,10 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -22,11 +24,16 @@ import java.util.function.IntPredicate;
  *   <li>An entry that is written or pinned stays until the newest epoch of that moment has completed. So it outlasts
  *       each record that was pending then, and each read that such a record waits for.
  *   <li>An entry has one version per epoch that wrote it; the index points to the newest.
- *   <li>The last write of an entry that is not cached is at or below {@link #getEvictedEpoch}.
+ *   <li>The last write of an entry that is not cached is at or below {@link #getEvictedEpoch}, unless {@link
+ *       #hasDeletedPrefix} is true for it. Such a prefix is pinned like a write, and is evicted before any later write.
  * </ul>
  */
 public final class StateCache {
     private static final int CACHE_LINE_BYTES = 64;
+    private static final int CACHED_DELETE_DIVISOR = 128;
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record DeletedPrefix(byte[] prefix, long pinEpoch) {}
 
     /** Receives an entry that {@code entry} has read from {@code bytes}. It must not change the cache. */
     public interface EntryVisitor {
@@ -37,6 +44,7 @@ public final class StateCache {
     private final int[] prefetchAddresses = new int[128];
     private final PageLog pages;
     private final CacheIndex index = new CacheIndex();
+    private final ArrayDeque<DeletedPrefix> deletedPrefixes = new ArrayDeque<>();
 
     private final ByteWriter entryWriter = new ByteWriter();
     private long newestEpoch;
@@ -104,6 +112,7 @@ public final class StateCache {
             }
             page.pinEpoch = parentEpoch;
         }
+        deletedPrefixes.clear();
         newestEpoch = parentEpoch + 1;
         completedEpoch = parentEpoch;
         evictedEpoch = parentEpoch;
@@ -168,9 +177,11 @@ public final class StateCache {
         return true;
     }
 
-    /** Caches a cell from storage, unless the entry is cached already or pinned pages fill twice the budget. */
+    /** Caches a cell from storage, unless the entry is cached or deleted, or pinned pages fill twice the budget. */
     public void addCleanEntry(int hash, int shard, byte[] key, byte[] cell, int cellOffset, int cellLength) {
-        if (pages.getByteCount() <= 2 * budgetBytes && findSlot(hash, key, 0, key.length) == CacheIndex.NO_SLOT) {
+        if (pages.getByteCount() <= 2 * budgetBytes
+                && findSlot(hash, key, 0, key.length) == CacheIndex.NO_SLOT
+                && !hasDeletedPrefix(key)) {
             entryWriter.truncate(0);
             Entries.writeKey(entryWriter, key, 0, key.length);
             entryWriter.writeBytes(cell, cellOffset, cellLength);
@@ -210,9 +221,63 @@ public final class StateCache {
         }
     }
 
+    /** Returns the size of the deletes of one collection above which {@link #deletePrefix} should write them. */
+    public long getMaxCachedDeleteBytes() {
+        return budgetBytes / CACHED_DELETE_DIVISOR;
+    }
+
+    /**
+     * Writes {@code deletes}, but adds no key to the cache. Each present entry under {@code prefix} must be among them, or be
+     * written directly afterwards. The chunks are reused.
+     */
+    public void deletePrefix(DirtyEntries dirty, int shard, byte[] prefix, List<ByteWriter> deletes) {
+        EntryCursor entry = new EntryCursor();
+        for (ByteWriter chunk : deletes) {
+            byte[] bytes = chunk.getArray();
+            int uncachedBytes = 0;
+            int uncachedCount = 0;
+            for (ByteReader reader = new ByteReader(bytes, 0, chunk.getSize()); reader.getRemainingBytes() > 0; ) {
+                int offset = reader.getPosition();
+                entry.readEntry(reader);
+                int hash = hashKey(bytes, entry.getKeyOffset(), entry.getKeyLength());
+                if (findSlot(hash, bytes, entry.getKeyOffset(), entry.getKeyLength()) == CacheIndex.NO_SLOT) {
+                    System.arraycopy(bytes, offset, bytes, uncachedBytes, reader.getPosition() - offset);
+                    uncachedBytes += reader.getPosition() - offset;
+                    uncachedCount++;
+                } else {
+                    writeEntry(dirty, shard, bytes, offset, entry);
+                }
+            }
+            chunk.truncate(uncachedBytes);
+            dirty.addDeletes(new DirtyEntries.UncachedDeletes(shard, chunk, uncachedCount));
+        }
+        deletedPrefixes.addLast(new DeletedPrefix(prefix, newestEpoch));
+    }
+
+    /** Returns whether the entry is absent unless it is cached, whatever storage returns for it. */
+    public boolean hasDeletedPrefix(byte[] key) {
+        if (deletedPrefixes.isEmpty()) {
+            return false;
+        }
+        for (DeletedPrefix deleted : deletedPrefixes) {
+            int length = deleted.prefix().length;
+            if (key.length >= length && Arrays.equals(deleted.prefix(), 0, length, key, 0, length)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Appends the last version of each entry of a drained epoch to the writer of its shard. Returns their number. */
     public int copyDirtyEntries(DirtyEntries dirty, IntFunction<ByteWriter> shardWriters) {
         int entryCount = 0;
+        for (DirtyEntries.UncachedDeletes deletes : dirty.uncachedDeletes) {
+            shardWriters
+                    .apply(deletes.shard())
+                    .writeBytes(
+                            deletes.entries().getArray(), 0, deletes.entries().getSize());
+            entryCount += deletes.entryCount();
+        }
         for (int dirtyIndex = 0; dirtyIndex < dirty.addressCount; dirtyIndex++) {
             int address = dirty.addresses[dirtyIndex];
             CachePage page = pages.getPage(address);
@@ -231,6 +296,8 @@ public final class StateCache {
     /** Returns the bytes that {@link #copyDirtyEntries} would append, by shard. */
     public Map<Integer, Long> countDirtyBytes(DirtyEntries dirty) {
         Map<Integer, Long> bytesByShard = new HashMap<>();
+        dirty.uncachedDeletes.forEach(deletes ->
+                bytesByShard.merge(deletes.shard(), (long) deletes.entries().getSize(), Long::sum));
         for (int dirtyIndex = 0; dirtyIndex < dirty.addressCount; dirtyIndex++) {
             CachePage page = pages.getPage(dirty.addresses[dirtyIndex]);
             int offset = PageLog.getOffset(dirty.addresses[dirtyIndex]);
@@ -265,6 +332,9 @@ public final class StateCache {
      */
     public boolean evictPages(long reservedBytes) {
         pageBudgetBytes = Math.max(budgetBytes / 4, budgetBytes - reservedBytes - index.getByteCount());
+        while (!deletedPrefixes.isEmpty() && deletedPrefixes.getFirst().pinEpoch() <= completedEpoch) {
+            evictedEpoch = Math.max(evictedEpoch, deletedPrefixes.removeFirst().pinEpoch());
+        }
         CachePage page;
         while (getByteCount() + reservedBytes > budgetBytes && (page = pages.getOldestPage()) != null) {
             if (page.pinEpoch > completedEpoch) {

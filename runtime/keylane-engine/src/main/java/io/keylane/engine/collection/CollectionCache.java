@@ -77,9 +77,23 @@ public final class CollectionCache {
 
     /** Must receive each entry that the state cache receives. {@code entry} has read it from {@code bytes}. */
     public void recordWrite(int shard, long epoch, byte[] bytes, EntryCursor entry) {
-        if (isTracked[bytes[entry.getKeyOffset()] & 0xff]) {
+        if (isTracked(bytes[entry.getKeyOffset()])) {
             recordTrackedWrite(shard, epoch, bytes, entry);
         }
+    }
+
+    /** Returns whether {@link #recordWrite} keeps a copy of an entry whose storage key starts with {@code firstKeyByte}. */
+    public boolean isTracked(byte firstKeyByte) {
+        return isTracked[firstKeyByte & 0xff];
+    }
+
+    /** Replaces {@link #recordWrite} for the deletes of all entries of a collection. */
+    public void recordClear(CollectionId id, long epoch) {
+        CollectionView view = getView(id);
+        if (!view.hasRecentWrites()) {
+            writtenViews.add(view);
+        }
+        changeView(view, () -> view.recordClear(epoch));
     }
 
     public ScanBudget getScanBudget() {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code entries} is the current content of the loaded range, apart from entries that are expired at {@code
  *       droppedExpiry}.
- *   <li>{@code recentWrites} has each write after the floor of the outstanding scan and of any later scan.
+ *   <li>{@code recentWrites} has each write after the floor of the outstanding scan and of any later scan, apart from
+ *       those that precede a recorded clearing.
  *   <li>The loaded range does not change while a scan is outstanding, so its page is adjacent.
  * </ul>
  */
@@ -29,6 +30,8 @@ public final class CollectionView {
 
     /** The heap size of a tree node, a cell and two array headers. */
     static final int ENTRY_OVERHEAD_BYTES = 104;
+
+    private static final long NO_EPOCH = -1;
 
     private record Write(@Nullable Cell cell, long epoch) {}
 
@@ -74,6 +77,9 @@ public final class CollectionView {
 
     private long entryBytes;
 
+    /** The epoch of a clearing that a scan may lack. Until it is released, {@code recentWrites} is the whole collection. */
+    private long clearEpoch = NO_EPOCH;
+
     CollectionView(CollectionId id) {
         this.id = id;
     }
@@ -109,15 +115,16 @@ public final class CollectionView {
     /** Extends the loaded range by a scan page. */
     void addPage(byte[] page, boolean isLast) {
         byte[] pageFromKey = Objects.requireNonNull(toKey);
+        boolean isCleared = clearEpoch != NO_EPOCH;
         byte[] key = pageFromKey;
         EntryCursor cursor = new EntryCursor();
-        for (ByteReader reader = new ByteReader(page); reader.getRemainingBytes() > 0; ) {
+        for (ByteReader reader = new ByteReader(page); !isCleared && reader.getRemainingBytes() > 0; ) {
             cursor.readEntry(reader);
             key = Arrays.copyOfRange(page, cursor.getKeyOffset() + id.prefix.length, cursor.getCellOffset());
             setEntry(key, Cell.copyCell(page, cursor));
         }
         // Appending a zero byte gives the next possible key.
-        toKey = isLast ? null : Arrays.copyOf(key, key.length + 1);
+        toKey = isLast || isCleared ? null : Arrays.copyOf(key, key.length + 1);
         (toKey == null ? recentWrites.tailMap(pageFromKey) : recentWrites.subMap(pageFromKey, toKey))
                 .forEach((writtenKey, write) -> setEntry(writtenKey, write.cell()));
     }
@@ -129,15 +136,23 @@ public final class CollectionView {
         }
     }
 
+    void recordClear(long epoch) {
+        clearEpoch = epoch;
+        recentWrites.clear();
+        entries.clear();
+        entryBytes = 0;
+    }
+
     /** Forgets the writes that each later scan includes. */
     void releaseWrites(long floorEpoch) {
         if (!isScanning) {
             recentWrites.values().removeIf(write -> write.epoch() <= floorEpoch);
+            clearEpoch = clearEpoch <= floorEpoch ? NO_EPOCH : clearEpoch;
         }
     }
 
     boolean hasRecentWrites() {
-        return !recentWrites.isEmpty();
+        return !recentWrites.isEmpty() || clearEpoch != NO_EPOCH;
     }
 
     /** Unloads the last entries, except for the first one. */

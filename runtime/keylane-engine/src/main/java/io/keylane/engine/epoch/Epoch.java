@@ -2,10 +2,12 @@ package io.keylane.engine.epoch;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.cache.DirtyEntries;
+import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.timer.TimerChanges;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.SourcePosition;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ public final class Epoch {
     private long highestSourceWatermark = Long.MIN_VALUE;
     private int pendingCount;
     private int appendCount;
+
+    /** At least the size of the entries of the largest segment. */
+    private long maxSegmentBytes;
 
     Epoch(long number, TimerChanges timerChanges, ByteWriter outbox) {
         this.number = number;
@@ -62,6 +67,20 @@ public final class Epoch {
                     "epoch=%d exceeds the limit of %d appends per task".formatted(number, appendCount));
         }
         return (number << APPEND_BITS) | appendCount++;
+    }
+
+    /** Returns an upper bound of the largest segment, after one has grown by at most {@code byteCount}. */
+    public long addSegmentBytes(long byteCount) {
+        maxSegmentBytes += byteCount;
+        return maxSegmentBytes;
+    }
+
+    /** Returns the size of the entries of each shard's segment, which takes a pass over all of them. */
+    public Map<Integer, Long> countSegmentBytes(StateCache cache) {
+        Map<Integer, Long> bytesByShard = cache.countDirtyBytes(dirtyEntries);
+        timerChanges.countEntryBytes(bytesByShard);
+        maxSegmentBytes = bytesByShard.values().stream().reduce(0L, Math::max);
+        return bytesByShard;
     }
 
     public void addPendingWork() {

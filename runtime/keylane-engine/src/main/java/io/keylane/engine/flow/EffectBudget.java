@@ -14,6 +14,9 @@ public final class EffectBudget {
     /** Smaller values are bounded by the limit on pending records. */
     public static final int LARGE_EFFECT_BYTES = 4 << 10;
 
+    /** The heap size of a small entry in the write set, the cache and its index, and the segment. */
+    private static final int ENTRY_HEAP_BYTES = 128;
+
     private final long maxBytes;
     private final long heapBytes;
     private final int taskCount;
@@ -47,6 +50,16 @@ public final class EffectBudget {
     /** Returns the most state that one record may write. The cache, the segment and a message each hold a copy. */
     public long getMaxWriteBytes() {
         return Math.min(Segment.MAX_ENTRIES_BYTES, heapBytes / 4);
+    }
+
+    /** Returns the most entries and timer changes of one record. {@code isSorted} if a tree also holds a copy of each entry. */
+    public long getMaxWriteCount(boolean isSorted) {
+        return heapBytes / 2 / (isSorted ? 2 * ENTRY_HEAP_BYTES : ENTRY_HEAP_BYTES);
+    }
+
+    /** Returns the most memory for the objects that a function with dead letters has emitted for one record. */
+    public long getMaxBufferedOutputBytes() {
+        return heapBytes / 3;
     }
 
     /** Returns the most output of one record. The outbox, its compression and a message each hold a copy. */

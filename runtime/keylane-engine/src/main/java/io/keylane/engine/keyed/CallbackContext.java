@@ -49,13 +49,13 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     @Override
     public void remove(ValueState<?> state) {
         writeStateKey(state);
-        Entries.writeAbsentCell(beginEntry());
+        writeDelete();
     }
 
     @Override
     public <M> void remove(MapState<M, ?> state, M mapKey) {
         writeMapKey(state, mapKey);
-        Entries.writeAbsentCell(beginEntry());
+        writeDelete();
     }
 
     @Override
@@ -85,7 +85,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     @Override
     public void remove(AggregatingState<?, ?, ?> state) {
         writeStateKey(state);
-        Entries.writeAbsentCell(beginEntry());
+        writeDelete();
         getDeferredWork().discardAggregate(state);
     }
 
@@ -96,8 +96,9 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         if (!getWriteSet().isCleared(prefix)) {
             getDeferredWork()
                     .addClear(new PendingClear(
-                            services.collections,
+                            services,
                             getDeferredWork().getReservation(),
+                            getWriteSet(),
                             getInvocation().key.shard,
                             prefix));
         }
@@ -119,6 +120,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         } else {
             writeTimerKey(timeMillis, tag, TimeDomain.PROCESSING_TIME);
             Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, 0, State.NO_EXPIRY);
+            checkGrowth();
             services.countOtherTimer();
         }
     }
@@ -126,7 +128,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     @Override
     public void deleteProcessingTimer(long timeMillis, String tag) {
         writeTimerKey(timeMillis, tag, TimeDomain.PROCESSING_TIME);
-        Entries.writeAbsentCell(beginEntry());
+        writeDelete();
     }
 
     @Override
@@ -265,18 +267,26 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
                     Math.max(expiry, Long.MIN_VALUE + state.getTtlMillis()) - state.getTtlMillis());
         }
         Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, valueWriter.getSize(), expiry);
-        getWriteSet().checkGrowth(services.maxWriteBytes);
+        checkGrowth();
     }
 
     private ByteWriter beginEntry() {
-        ByteWriter entries = getWriteSet().entries;
-        Entries.writeKey(entries, keyWriter.getArray(), 0, keyWriter.getSize());
-        return entries;
+        byte[] key = keyWriter.getArray();
+        return getWriteSet().beginEntry(key, keyWriter.getSize(), services.collections.isTracked(key[0]));
+    }
+
+    private void writeDelete() {
+        Entries.writeAbsentCell(beginEntry());
+        checkGrowth();
+    }
+
+    private void checkGrowth() {
+        getWriteSet().checkGrowth(services.budget);
     }
 
     private void changeTimer(long timeMillis, String tag, boolean isSet) {
         writeTimerKey(timeMillis, tag, TimeDomain.EVENT_TIME);
         getWriteSet().addTimerChange(keyWriter.toByteArray(), isSet);
-        getWriteSet().checkGrowth(services.maxWriteBytes);
+        checkGrowth();
     }
 }

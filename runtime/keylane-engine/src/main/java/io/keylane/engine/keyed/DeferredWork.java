@@ -114,7 +114,7 @@ final class DeferredWork implements Callback<Object> {
                 nextCallback.run(context);
                 return;
             }
-            if (completeClears(context.getWriteSet())) {
+            if (completeClears()) {
                 return;
             }
         }
@@ -155,10 +155,10 @@ final class DeferredWork implements Callback<Object> {
         return true;
     }
 
-    private boolean completeClears(WriteSet writeSet) {
+    private boolean completeClears() {
         while (!clears.isEmpty()) {
             // It deletes expired elements too. Those that storage still has would return if the watermark is lowered.
-            if (!clears.get(clears.size() - 1).writeDeletes(writeSet, Long.MIN_VALUE, this::finishWait)) {
+            if (!clears.get(clears.size() - 1).writeDeletes(Long.MIN_VALUE, this::finishWait)) {
                 invocation.outstandingReadCount++;
                 return false;
             }

@@ -1,8 +1,10 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.collection.CollectionCache;
+import io.keylane.engine.collection.CollectionId;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.timer.TimerChanges;
 import io.keylane.engine.timer.TimerService;
@@ -57,13 +59,10 @@ final class EffectApplier {
             firedTimerCount++;
             epoch.getTimerChanges().recordChange(shard, invocation.timerKey, false);
         }
-        ByteReader entryReader = new ByteReader(writeSet.entries.getArray(), 0, writeSet.entries.getSize());
-        while (entryReader.getRemainingBytes() > 0) {
-            int entryOffset = entryReader.getPosition();
-            entry.readEntry(entryReader);
-            cache.writeEntry(epoch.getDirtyEntries(), shard, entryReader.getArray(), entryOffset, entry);
-            collections.recordWrite(shard, epoch.getNumber(), entryReader.getArray(), entry);
+        for (int index = 0; index < writeSet.storedDeletes.size(); index++) {
+            applyDeletes(epoch, shard, writeSet.storedDeletes.get(index));
         }
+        applyEntries(epoch, shard, writeSet.entries);
         epoch.getOutbox().writeBytes(writeSet.output.getArray(), 0, writeSet.output.getSize());
         for (int index = 0; index < writeSet.timerChanges.size(); index++) {
             WriteSet.TimerChange change = writeSet.timerChanges.get(index);
@@ -86,6 +85,26 @@ final class EffectApplier {
 
     long getTimersSetByRecords() {
         return timersSetByRecords;
+    }
+
+    /** In the caches, a delete would take about ten times its size. So a large collection is deleted there by its prefix. */
+    private void applyDeletes(Epoch epoch, int shard, StoredDeletes deletes) {
+        if (deletes.byteCount > cache.getMaxCachedDeleteBytes()) {
+            cache.deletePrefix(epoch.getDirtyEntries(), shard, deletes.prefix, deletes.chunks);
+            collections.recordClear(new CollectionId(shard, deletes.prefix), epoch.getNumber());
+        } else {
+            deletes.chunks.forEach(chunk -> applyEntries(epoch, shard, chunk));
+        }
+    }
+
+    private void applyEntries(Epoch epoch, int shard, ByteWriter entries) {
+        ByteReader entryReader = new ByteReader(entries.getArray(), 0, entries.getSize());
+        while (entryReader.getRemainingBytes() > 0) {
+            int entryOffset = entryReader.getPosition();
+            entry.readEntry(entryReader);
+            cache.writeEntry(epoch.getDirtyEntries(), shard, entryReader.getArray(), entryOffset, entry);
+            collections.recordWrite(shard, epoch.getNumber(), entryReader.getArray(), entry);
+        }
     }
 
     private void applyTimerChange(KeyQueue queue, Invocation cause, byte[] timerKey, boolean isSet) {

@@ -10,7 +10,8 @@ import java.util.BitSet;
 final class EntryDeduplicator {
     private EntryDeduplicator() {}
 
-    static void removeOverwrittenEntries(ByteWriter entries) {
+    /** Returns the number of removed entries. */
+    static int removeOverwrittenEntries(ByteWriter entries) {
         byte[] bytes = entries.getArray();
         BitSet overwrittenOffsets = findOverwrittenOffsets(bytes, entries.getSize());
         int size = 0;
@@ -23,6 +24,7 @@ final class EntryDeduplicator {
             offset = end;
         }
         entries.truncate(size);
+        return overwrittenOffsets.cardinality();
     }
 
     private static BitSet findOverwrittenOffsets(byte[] bytes, int size) {

@@ -76,7 +76,7 @@ final class FunctionRunner {
             try {
                 callback.run(context);
                 if (invocation.callback == null) {
-                    writeSet.checkSize(context.services.maxWriteBytes);
+                    writeSet.checkSize(context.services.budget);
                 }
                 if (invocation.deferredWork != null) {
                     invocation.deferredWork.interceptCallback();

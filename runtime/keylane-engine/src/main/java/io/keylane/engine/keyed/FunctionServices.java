@@ -3,6 +3,7 @@ package io.keylane.engine.keyed;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TaskClock;
 
@@ -17,7 +18,7 @@ public final class FunctionServices {
     final TaskClock clock;
     final OperatorWatermarks watermarks;
     final RecordCounter counter;
-    final long maxWriteBytes;
+    final EffectBudget budget;
     final boolean isWarmUp;
     private long otherTimerCount;
 
@@ -27,9 +28,9 @@ public final class FunctionServices {
             TaskClock clock,
             OperatorWatermarks watermarks,
             RecordCounter counter,
-            long maxWriteBytes,
+            EffectBudget budget,
             boolean isWarmUp) {
-        this.maxWriteBytes = maxWriteBytes;
+        this.budget = budget;
         this.collections = collections;
         this.calls = calls;
         this.clock = clock;

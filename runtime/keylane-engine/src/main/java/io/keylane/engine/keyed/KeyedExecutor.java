@@ -1,7 +1,6 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.function.TimeDomain;
-import io.keylane.engine.cache.DirtyEntries;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
@@ -12,6 +11,7 @@ import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.timer.OperatorWatermarks;
+import io.keylane.engine.timer.TimerChanges;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.engine.timer.TimerExecutor;
 import io.keylane.engine.timer.TimerService;
@@ -52,9 +52,6 @@ public final class KeyedExecutor implements TimerExecutor {
 
     /** The buffers of a write set never shrink. */
     private static final int MAX_REUSED_WRITE_SET_BYTES = 4 << 20;
-
-    /** The check takes a pass over the epoch's entries. Flow control keeps smaller writes far from the limit. */
-    private static final int MIN_SEGMENT_CHECK_BYTES = 256 << 10;
 
     /** Is told of progress. */
     public interface Listener {
@@ -382,13 +379,14 @@ public final class KeyedExecutor implements TimerExecutor {
     }
 
     /** Names the invocation whose writes make a segment too large, which staging could not do. */
-    private void checkSegmentSize(Invocation invocation) {
-        DirtyEntries dirty = invocation.epoch.getDirtyEntries();
-        if (dirty.getByteCount() <= Segment.MAX_ENTRIES_BYTES) {
+    private void checkSegmentSize(Invocation invocation, long stateBytes) {
+        int firedTimerBytes =
+                invocation.timerKey == null ? 0 : invocation.timerKey.length + TimerChanges.MAX_ENTRY_OVERHEAD_BYTES;
+        if (invocation.epoch.addSegmentBytes(stateBytes + firedTimerBytes) <= Segment.MAX_ENTRIES_BYTES) {
             return;
         }
         int shard = invocation.key.shard;
-        long entryBytes = cache.countDirtyBytes(dirty).getOrDefault(shard, 0L);
+        long entryBytes = invocation.epoch.countSegmentBytes(cache).getOrDefault(shard, 0L);
         if (entryBytes > Segment.MAX_ENTRIES_BYTES) {
             listener.handleOversizedSegment(invocation);
             throw invocation.locateException(new IllegalArgumentException(
@@ -403,7 +401,8 @@ public final class KeyedExecutor implements TimerExecutor {
         long maxBytes = SizeLimits.MAX_OUTPUT_BYTES
                 - Math.min(
                         Segment.MAX_ENTRIES_BYTES,
-                        invocation.epoch.getDirtyEntries().getByteCount());
+                        invocation.epoch.getDirtyEntries().getByteCount()
+                                + invocation.epoch.getTimerChanges().getByteCount());
         if (outboxBytes > maxBytes) {
             listener.handleOversizedSegment(invocation);
             throw invocation.locateException(new IllegalArgumentException(
@@ -560,15 +559,14 @@ public final class KeyedExecutor implements TimerExecutor {
             }
         }
         effects.applyEffects(queue, invocation, writeSet);
-        long effectBytes = (long) writeSet.entries.getSize() + writeSet.output.getSize();
+        long stateBytes = writeSet.getStateBytes();
+        long effectBytes = stateBytes + writeSet.output.getSize();
         if (effectBytes >= EffectBudget.LARGE_EFFECT_BYTES) {
             listener.handleLargeValue(invocation, effectBytes, loader.getFetchedBytes());
         }
         writeSet.clear();
-        if (effectBytes >= MIN_SEGMENT_CHECK_BYTES) {
-            checkSegmentSize(invocation);
-            checkOutboxSize(invocation);
-        }
+        checkSegmentSize(invocation, stateBytes);
+        checkOutboxSize(invocation);
         if (spareWriteSet.getCapacity() > MAX_REUSED_WRITE_SET_BYTES) {
             spareWriteSet = new WriteSet();
         }

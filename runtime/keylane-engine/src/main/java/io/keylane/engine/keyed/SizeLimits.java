@@ -29,6 +29,15 @@ public final class SizeLimits {
         }
     }
 
+    /** Like {@link #checkWriteSize}, for small entries, which take a multiple of their size on the heap. */
+    static void checkWriteCount(int entryCount, long maxCount) {
+        if (entryCount > maxCount) {
+            throw new UnattributedException(new IllegalStateException(
+                    "One record writes at least %d entries and timers, above the limit of %d, which fill half of the worker's heap. Raise -Xmx"
+                            .formatted(entryCount, maxCount)));
+        }
+    }
+
     static void checkOutputSize(int byteCount) {
         checkSize("output of one record", byteCount, MAX_OUTPUT_BYTES);
     }

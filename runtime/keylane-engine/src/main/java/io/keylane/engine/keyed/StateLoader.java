@@ -93,6 +93,8 @@ final class StateLoader {
             StateRead<?> read = requestedReads.get(index);
             if (cache.pinEntry(read.hash, read.key)) {
                 read.status = StateRead.Status.CACHED;
+            } else if (cache.hasDeletedPrefix(read.key)) {
+                read.status = StateRead.Status.DELETED;
             } else {
                 outstandingFetchCount++;
                 client.readEntry(read);
@@ -199,6 +201,10 @@ final class StateLoader {
     <V> @Nullable V resolveValue(StateRead<V> read, Serializer<V> serializer) {
         ByteReader cellReader = new ByteReader(read.key);
         if (read.status == StateRead.Status.WRITTEN || !cache.findCell(read.hash, read.key, cellReader)) {
+            if (read.status == StateRead.Status.DELETED
+                    || (read.status == StateRead.Status.FETCHED && cache.hasDeletedPrefix(read.key))) {
+                return null;
+            }
             cellReader.reset(
                     Objects.requireNonNull(read.cellArray, "A pinned entry was evicted"),
                     read.cellOffset,

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A requested entry. Its value is resolved when a callback asks for it, so it includes all earlier writes.
  *
- * <p>A cell from storage is the entry's value unless the cache has the entry. A write since the request keeps the entry
+ * <p>A cell from storage is the entry's value unless the cache has the entry or its deleted prefix. A write since the request keeps the entry
  * there until this read's invocation has finished.
  */
 final class StateRead<V> implements StateFuture<V>, StateClient.Read {
@@ -18,6 +18,8 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
         REQUESTED,
         CACHED,
         FETCHED,
+        /** The entry was not cached, and storage may not have its delete yet. */
+        DELETED,
         /** The invocation itself wrote the cell before the request. */
         WRITTEN
     }

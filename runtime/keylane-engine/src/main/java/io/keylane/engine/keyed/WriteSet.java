@@ -2,6 +2,8 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.timer.TimerChanges;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
@@ -17,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class WriteSet {
     private static final byte[] ABSENT_CELL = {0};
 
-    /** The length of the key, and an empty cell. */
-    private static final int TIMER_ENTRY_OVERHEAD_BYTES = 4;
-
     record TimerChange(byte[] timerKey, boolean isSet) {}
 
     /** Puts and deletes in the format of {@code Entries}. */
     final ByteWriter entries = new ByteWriter();
 
     final List<TimerChange> timerChanges = new ArrayList<>();
+
+    /** One for each cleared collection. They have no key that {@code entries} has. */
+    final List<StoredDeletes> storedDeletes = new ArrayList<>(0);
 
     /** Output in the outbox format. */
     final ByteWriter output = new ByteWriter();
@@ -41,27 +43,44 @@ final class WriteSet {
     /** The result of {@link #getStateBytes} after overwritten entries were last removed. */
     private int deduplicatedBytes;
 
+    private int entryCount;
+
+    /** Whether the collection cache also keeps a copy of an entry. */
+    private boolean hasTrackedEntry;
+
     private int timerBytes;
+    private int storedDeleteBytes;
+
+    /** Writes the key of an entry, and returns the writer for its cell. */
+    ByteWriter beginEntry(byte[] key, int keyLength, boolean isTracked) {
+        entryCount++;
+        hasTrackedEntry |= isTracked;
+        Entries.writeKey(entries, key, 0, keyLength);
+        return entries;
+    }
 
     void addTimerChange(byte[] timerKey, boolean isSet) {
         timerChanges.add(new TimerChange(timerKey, isSet));
-        timerBytes += timerKey.length + TIMER_ENTRY_OVERHEAD_BYTES;
+        timerBytes += timerKey.length + TimerChanges.MAX_ENTRY_OVERHEAD_BYTES;
     }
 
     /** Like {@link #checkSize}, but allows a quarter more after a check, so that frequent calls take linear time. */
-    void checkGrowth(long maxBytes) {
+    void checkGrowth(EffectBudget budget) {
         if (getStateBytes() > deduplicatedBytes + deduplicatedBytes / 4) {
-            checkSize(maxBytes);
+            checkSize(budget);
         }
     }
 
-    /** Throws if the last entries of all keys and the timer changes exceed {@code maxBytes}, which must not be above the size of a segment. */
-    void checkSize(long maxBytes) {
-        if (getStateBytes() > maxBytes) {
-            EntryDeduplicator.removeOverwrittenEntries(entries);
+    /** Throws if the last entries of all keys and the timer changes exceed the limits of one record. */
+    void checkSize(EffectBudget budget) {
+        long maxBytes = budget.getMaxWriteBytes();
+        long maxCount = budget.getMaxWriteCount(hasTrackedEntry || cellsByKey != null);
+        if (getStateBytes() > maxBytes || entryCount + timerChanges.size() > maxCount) {
+            entryCount -= EntryDeduplicator.removeOverwrittenEntries(entries);
             deduplicatedBytes = getStateBytes();
             indexedBytes = 0;
             SizeLimits.checkWriteSize(getStateBytes(), maxBytes);
+            SizeLimits.checkWriteCount(entryCount + timerChanges.size(), maxCount);
         }
     }
 
@@ -96,9 +115,25 @@ final class WriteSet {
         }
     }
 
-    void addDelete(byte[] key) {
-        Entries.writeKey(entries, key, 0, key.length);
-        Entries.writeAbsentCell(entries);
+    StoredDeletes createStoredDeletes(byte[] prefix) {
+        StoredDeletes deletes = new StoredDeletes(prefix);
+        storedDeletes.add(deletes);
+        return deletes;
+    }
+
+    /** Follows the last callback. Returns the added bytes, which are 0 if the invocation has written or deleted {@code key}. */
+    int addStoredDelete(StoredDeletes deletes, byte[] key) {
+        int entryBytes = entries.getSize() > 0 && indexCells().containsKey(key) ? 0 : deletes.addDelete(key);
+        storedDeleteBytes += entryBytes;
+        return entryBytes;
+    }
+
+    int getStoredDeleteBytes() {
+        return storedDeleteBytes;
+    }
+
+    private void addDelete(byte[] key) {
+        Entries.writeAbsentCell(beginEntry(key, key.length, true));
     }
 
     long getCapacity() {
@@ -109,7 +144,11 @@ final class WriteSet {
         entries.truncate(0);
         output.truncate(0);
         timerChanges.clear();
+        entryCount = 0;
+        hasTrackedEntry = false;
         timerBytes = 0;
+        storedDeletes.clear();
+        storedDeleteBytes = 0;
         deduplicatedBytes = 0;
         if (cellsByKey != null) {
             cellsByKey = null;
@@ -118,8 +157,9 @@ final class WriteSet {
         }
     }
 
-    private int getStateBytes() {
-        return entries.getSize() + timerBytes;
+    /** Returns at least the bytes that the invocation adds to its segment. */
+    int getStateBytes() {
+        return entries.getSize() + timerBytes + storedDeleteBytes;
     }
 
     private SortedMap<byte[], byte[]> indexCells() {

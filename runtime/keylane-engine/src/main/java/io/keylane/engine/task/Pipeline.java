@@ -49,7 +49,8 @@ final class Pipeline {
             RecordRouter router,
             OutboxTarget outboxTarget,
             OperatorWatermarks watermarks,
-            RecordCounter counter) {
+            RecordCounter counter,
+            long maxBufferedOutputBytes) {
         this.graph = graph;
         this.catalog = catalog;
         this.fragment = fragment;
@@ -58,7 +59,12 @@ final class Pipeline {
         this.outboxTarget = outboxTarget;
         this.watermarks = watermarks;
         failures = new StepFailures(
-                graph, sources, outboxTarget, counter, node -> createOutput(node, DeadLetterScope.NONE));
+                graph,
+                sources,
+                outboxTarget,
+                counter,
+                maxBufferedOutputBytes,
+                node -> createOutput(node, DeadLetterScope.NONE));
     }
 
     /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}, as far as they are in {@code fragment}. */

@@ -6,11 +6,9 @@ import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
-import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
-import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.OperatorException;
@@ -18,14 +16,11 @@ import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.source.SourceDriver;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the exceptions of decoders and stateless steps into dead letters, and counts the outcomes of the running record.
@@ -33,32 +28,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the task's loop.
  */
 final class StepFailures {
-    private record Emission(@Nullable SideOutput<Object> tag, Object record) {}
-
-    /** Holds the output of a function until that has returned. */
-    private static final class OutputBuffer implements Output<Object> {
-        final List<Emission> emissions = new ArrayList<>(1);
-
-        @Override
-        public void emit(Object record) {
-            emissions.add(new Emission(null, copyRecord(record)));
-        }
-
-        @Override
-        @SuppressWarnings("unchecked") // The tag receives the same record later.
-        public <S> void emit(SideOutput<S> tag, S record) {
-            emissions.add(new Emission((SideOutput<Object>) tag, copyRecord(record)));
-        }
-
-        private static Object copyRecord(Object record) {
-            return ObjectCopier.copyIfMutable(Objects.requireNonNull(record, "A function emitted a null record"));
-        }
-    }
-
     private final JobGraph graph;
     private final SourceDriver sources;
     private final OutboxTarget outboxTarget;
     private final RecordCounter counter;
+    private final long maxBufferedOutputBytes;
     private final Function<GraphNode, Output<Object>> outputFactory;
     private final ArrayDeque<GraphNode> receivers = new ArrayDeque<>();
     private final Map<Integer, Output<Object>> outputsByNodeIndex = new HashMap<>();
@@ -69,11 +43,13 @@ final class StepFailures {
             SourceDriver sources,
             OutboxTarget outboxTarget,
             RecordCounter counter,
+            long maxBufferedOutputBytes,
             Function<GraphNode, Output<Object>> outputFactory) {
         this.graph = graph;
         this.sources = sources;
         this.outboxTarget = outboxTarget;
         this.counter = counter;
+        this.maxBufferedOutputBytes = maxBufferedOutputBytes;
         this.outputFactory = outputFactory;
     }
 
@@ -105,22 +81,12 @@ final class StepFailures {
         if (scope.findReceiver(graph, node) == null) {
             return RecordIsolation.isolateInput(graph, node, record -> function.processRecord(record, output));
         }
-        OutputBuffer buffer = new OutputBuffer();
+        OutputBuffer buffer = new OutputBuffer(maxBufferedOutputBytes);
         return guardStep(
                 node,
                 scope,
-                new RecordIsolation(record -> {
-                    buffer.emissions.clear();
-                    function.processRecord(record, buffer);
-                }),
-                // A dead letter of a successor may enter this function again.
-                record -> List.copyOf(buffer.emissions).forEach(emission -> {
-                    if (emission.tag() == null) {
-                        output.emit(emission.record());
-                    } else {
-                        output.emit(emission.tag(), emission.record());
-                    }
-                }));
+                new RecordIsolation(record -> buffer.collectOutput(function, record)),
+                record -> buffer.flushOutput(output));
     }
 
     SourceDriver.RejectionHandler createHandler(GraphNode node, DeadLetterScope scope) {

@@ -153,7 +153,7 @@ final class TaskComponents {
                 clock,
                 watermarks,
                 counter,
-                effectBudget.getMaxWriteBytes(),
+                effectBudget,
                 environment.isWarmUp());
         long epochBytes = Math.min(limits.epochBytes(), effectBudget.getTaskBytes());
         int workerCount = assignment.workers().size();
@@ -229,8 +229,16 @@ final class TaskComponents {
 
         polling = new SourcePolling(
                 loop, limits, sources, router, flows, budgets, listener, isSourceFragment ? fragment : null);
-        pipeline =
-                new Pipeline(graph, assignment.catalog(), fragment, sources, router, outboxTarget, watermarks, counter);
+        pipeline = new Pipeline(
+                graph,
+                assignment.catalog(),
+                fragment,
+                sources,
+                router,
+                outboxTarget,
+                watermarks,
+                counter,
+                effectBudget.getMaxBufferedOutputBytes());
     }
 
     /** The next fragment gets the output of timers, and returns their credit, only after a barrier. */

@@ -6,6 +6,7 @@ import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
@@ -14,6 +15,9 @@ import java.util.function.IntFunction;
  * that sets its timer with each record causes one write.
  */
 public final class TimerChanges {
+    /** What the entry of a change adds to its key in a segment: the length of the key, and an empty cell. */
+    public static final int MAX_ENTRY_OVERHEAD_BYTES = 4;
+
     private static final int RECENT_SLOT_COUNT = 1024;
     private static final int INITIAL_CAPACITY = 16;
     private static final int CHANGE_OVERHEAD_BYTES = 2 * Integer.BYTES + 1;
@@ -56,6 +60,16 @@ public final class TimerChanges {
 
     public long getByteCount() {
         return keys.getSize() + (long) changeCount * CHANGE_OVERHEAD_BYTES;
+    }
+
+    /** Adds the bytes that {@link #writeEntries} would append to {@code bytesByShard}. */
+    public void countEntryBytes(Map<Integer, Long> bytesByShard) {
+        ByteWriter writer = new ByteWriter();
+        for (int index = 0; index < changeCount; index++) {
+            writer.truncate(0);
+            writeEntry(writer, keys.getArray(), keyOffsets[index], keyOffsets[index + 1] - keyOffsets[index], false);
+            bytesByShard.merge(shards[index], (long) writer.getSize(), Long::sum);
+        }
     }
 
     /** Appends each change as an entry to the writer of its shard. Returns their number. */

@@ -12,6 +12,7 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.MapState;
+import io.keylane.api.state.StateFuture;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.task.TaskScenario.Event;
@@ -36,6 +37,7 @@ class TaskMemoryTest {
     private static final long LARGE_HEAP_BYTES = 4096L * MEBIBYTE;
 
     private int markerCount;
+    private int bufferedCount;
 
     @ParameterizedTest
     @ValueSource(strings = {"read", "clear"})
@@ -69,6 +71,89 @@ class TaskMemoryTest {
         boolean isRead = command.equals("read");
         assertThat(scenario.outputs).hasSize(isRead ? keyCount : 0).allMatch(("size " + entryCount)::equals);
         assertThat(scenario.readStoredEntries()).hasSize(isRead ? keyCount * entryCount : 0);
+    }
+
+    @Test
+    void clearsLargeCollectionWithoutCachingItsDeletes() {
+        int entryCount = 100_000;
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        scenario.sendEvent("key", 0, "put " + entryCount + " 1");
+        scenario.commitInput();
+        scenario.cluster.startAttempt(1);
+        scenario.cluster.simulation.runFor(Duration.ofMillis(100));
+        Gauge cacheBytes = getCacheGauge(scenario);
+
+        List.of("get 1", "clear", "get 1", "get 2", "read", "put 1 7 2", "get 2", "read")
+                .forEach(command -> scenario.sendEvent("key", 0, command));
+        scenario.runUntil(() -> scenario.outputs.size() > 1);
+        assertThat(cacheBytes.value()).isLessThan(10.0 * entryCount);
+        List.of("get 2", "get 3", "read").forEach(command -> scenario.sendEvent("key", 0, command));
+        scenario.commitInput();
+
+        assertThat(scenario.outputs)
+                .containsExactly(
+                        "length 1", "absent", "absent", "size 0", "length 7", "size 1", "length 7", "absent", "size 1");
+        assertThat(scenario.readStoredEntries()).hasSize(1);
+    }
+
+    @Test
+    void stopsScanOfClearAtWriteLimit() {
+        int pageEntryCount = 1000;
+        TaskScenario scenario = startScenario(
+                TaskScenario.DEFAULT_LIMITS,
+                new TaskTiming(1_000_000, 1_000_000, 0, 0, 20_000_000, 3, pageEntryCount),
+                new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        scenario.sendEvent("key", 0, "put 100000 1");
+        scenario.commitInput();
+        scenario.cluster.effectBudget = new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE);
+        scenario.cluster.startAttempt(1);
+        scenario.sendEvent("key", 0, "clear");
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(1);
+        assertThat(failure.message()).contains("a quarter of the worker's heap");
+        assertThat(countRequests(scenario) * pageEntryCount).isLessThan(60_000);
+        assertThat(scenario.readStoredEntries()).hasSize(100_000);
+    }
+
+    @Test
+    void namesRecordWhoseSmallEntriesExceedSmallHeap() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        scenario.sendEvent("key", 0, "put 4000 1");
+        scenario.sendEvent("key", 0, "put 15000 1");
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(1);
+        assertThat(failure.message()).contains("entries and timers");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timers 1000 16000", "put 1 100000 16"})
+    void namesRecordThatExceedsWriteLimitTogetherWithTimers(String lastCommand) {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        scenario.sendEvent("key", 0, "put 16 16000000");
+        scenario.sendEvent("key", 0, "timers 880 14000");
+        scenario.sendEvent("key", 0, lastCommand);
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(2);
+        assertThat(failure.message()).contains("The records of one checkpoint write");
+    }
+
+    @Test
+    void namesRecordWhoseBufferedOutputExceedsSmallHeap() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        scenario.sendEvent("key", 0, "buffer 100 1000 100000");
+        scenario.sendEvent("key", 0, "buffer 10000 1000 0");
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(1);
+        assertThat(failure.message()).contains("a third of the worker's heap");
+        assertThat(bufferedCount).isBetween(300, 500);
     }
 
     @Test
@@ -266,6 +351,19 @@ class TaskMemoryTest {
     }
 
     @Test
+    void releasesBuffersOfLargeOutput() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        scenario.sendEvent("key", 0, "emit 20 " + MEBIBYTE);
+        scenario.commitInput();
+        scenario.outputs.clear();
+        HeapSizeEstimator estimator = new HeapSizeEstimator();
+
+        estimator.addObject(scenario.cluster.getHosts());
+
+        assertThat(estimator.getByteCount()).isBetween(1L << 10, 10L * MEBIBYTE);
+    }
+
+    @Test
     void decodesLargePageOnlyOnce() {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
         scenario.sendEvent("key", 0, "put 100 1000");
@@ -306,6 +404,25 @@ class TaskMemoryTest {
         assertThat(scenario.outputs).hasSize(keyCount).containsOnly("size " + entryCount);
     }
 
+    @Test
+    void shrinksCacheWhileLargeCollectionIsCollected() {
+        TaskScenario scenario = startScenario(
+                TaskScenario.DEFAULT_LIMITS,
+                new TaskTiming(1_000_000, 1_000_000, 0, 0, 20_000_000, 3, 1),
+                new EffectBudget(8L * MEBIBYTE, 1, LARGE_HEAP_BYTES));
+        for (int index = 0; index < 20; index++) {
+            scenario.sendEvent("key", 0, "put 1 " + MEBIBYTE + " " + index);
+            scenario.commitInput();
+        }
+        Gauge cacheBytes = getCacheGauge(scenario);
+        assertThat(cacheBytes.value()).isGreaterThan(12.0 * MEBIBYTE);
+
+        scenario.sendEvent("key", 0, "read-marker");
+        scenario.runUntil(() -> markerCount == 1);
+
+        assertThat(cacheBytes.value()).isLessThan(6.0 * MEBIBYTE);
+    }
+
     private static long countRequests(TaskScenario scenario) {
         return scenario.cluster.getHosts().stream()
                 .mapToLong(host -> host.client.getRequestCount())
@@ -337,6 +454,7 @@ class TaskMemoryTest {
 
     private DataStream<String> addOperator(DataStream<Event> events) {
         DataStream<String> results = events.flatMap(TaskMemoryTest::multiplyEvent)
+                .flatMap(this::emitPaddedEvents)
                 .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
                 .withDeadLetters(DEAD)
                 .process("operator", new LambdaFunction<String>(List.of(MAP), this::processCommand));
@@ -348,6 +466,21 @@ class TaskMemoryTest {
                 ? Integer.parseInt(event.text().split(" ", -1)[1])
                 : 1;
         IntStream.range(0, count).forEach(index -> output.emit(event));
+    }
+
+    /** The arguments of "buffer" are the event count, the size of each, and the garbage that is allocated for each. */
+    private void emitPaddedEvents(Event event, Output<Event> output) {
+        List<String> words = List.of(event.text().split(" "));
+        if (!words.get(0).equals("buffer")) {
+            output.emit(event);
+            return;
+        }
+        int textLength = Integer.parseInt(words.get(2));
+        for (int index = 0; index < Integer.parseInt(words.get(1)); index++) {
+            String text = "x".repeat(textLength + Integer.parseInt(words.get(3)));
+            output.emit(new Event(event.key(), 0, text.substring(0, textLength)));
+            bufferedCount++;
+        }
     }
 
     /** The arguments of "put" are the entry count, the size of a value and optionally the first map key. */
@@ -371,6 +504,10 @@ class TaskMemoryTest {
                     }
                     context.continueWith(sumValueLengths(context));
                 };
+            case "get" -> {
+                StateFuture<byte[]> value = reader.read(MAP, Integer.parseInt(words.get(1)));
+                yield context -> context.emit(value.get() == null ? "absent" : "length " + value.get().length);
+            }
             case "sum" -> sumValueLengths(reader);
             case "read" -> {
                 CollectionFuture<List<Map.Entry<Integer, byte[]>>> entries = reader.readAll(MAP);

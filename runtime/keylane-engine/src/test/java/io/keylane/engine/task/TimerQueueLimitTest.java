@@ -8,6 +8,7 @@ import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,6 +18,7 @@ class TimerQueueLimitTest {
     private static final long READ_NANOS = 20_000_000;
 
     private int firedCount;
+    private boolean hasFiredOtherTimer;
 
     @ParameterizedTest(name = "stepMillis={0} dependentReadCount={1}")
     @CsvSource({"0,1", "1,0"})
@@ -45,5 +47,43 @@ class TimerQueueLimitTest {
 
         assertThat(Duration.ofNanos(scenario.cluster.simulation.getNanos() - startNanos))
                 .isLessThan(Duration.ofSeconds(10));
+    }
+
+    /** The fast processing-time timers raise their bound, so that hundreds of slow ones are queued. */
+    @Test
+    void defersNoEventTimerForQueuedProcessingTimersOfItsKey() {
+        int fastTimerCount = 1000;
+        LambdaFunction<String> function = new LambdaFunction<>(
+                List.of(MAP),
+                (event, reader) -> context -> {
+                    if (event.text().equals("processing")) {
+                        IntStream.range(0, 2 * fastTimerCount)
+                                .forEach(index -> context.setProcessingTimer(0, "tag " + index));
+                    } else if (!event.text().isEmpty()) {
+                        context.setTimer(Long.parseLong(event.text()), event.key());
+                    }
+                },
+                (timer, reader) -> {
+                    reader.read(MAP, timer.tag());
+                    return context -> {
+                        hasFiredOtherTimer |= timer.tag().equals("other");
+                        if (firedCount++ >= fastTimerCount) {
+                            context.read(MAP, "dependent " + timer.tag());
+                            context.continueWith(next -> {});
+                        }
+                    };
+                });
+        TaskScenario scenario =
+                new TaskScenario(function, TaskScenario.DEFAULT_LIMITS, TaskTiming.DEFAULT.withReadNanos(READ_NANOS));
+        scenario.sendEvent("busy", 900, "1000");
+        scenario.sendEvent("other", 900, "1001");
+        scenario.commitInput();
+        scenario.sendEvent("busy", 900, "processing");
+        scenario.runUntil(() -> firedCount > fastTimerCount);
+
+        scenario.sendEvent("third", 1100, "");
+        scenario.runUntil(() -> hasFiredOtherTimer);
+
+        assertThat(firedCount).isLessThan(fastTimerCount + 20);
     }
 }
