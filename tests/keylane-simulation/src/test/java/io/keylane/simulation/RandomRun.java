@@ -34,9 +34,6 @@ public final class RandomRun {
     private static final int STEPS_PER_STORE_RESTART = 12;
     private static final int STEPS_PER_LOG_LOSS = 15;
 
-    /** Runs with the production store check the whole shard after each segment, so a longer backlog would take minutes. */
-    private static final int MAX_STORE_BACKLOG_COUNT = 20;
-
     /** A stall of a disk can last far longer than all steps. */
     private static final int MAX_STALL_BACKLOG_COUNT = 100;
 
@@ -111,9 +108,7 @@ public final class RandomRun {
             if (step == burstStep) {
                 cluster.appendBurst(BURST_RECORD_COUNT);
             }
-            if (!usesProductionStore || cluster.getInput().countUnreadOffsets() < MAX_STORE_BACKLOG_COUNT) {
-                cluster.appendRecords(random.nextInt(maxRecordCount + 1));
-            }
+            cluster.appendRecords(random.nextInt(maxRecordCount + 1));
             if (isBounded && step >= stepCount - STEP_COUNT / 2 && endRandom.nextInt(3) == 0) {
                 cluster.getInput()
                         .endPartition(endRandom.nextInt(cluster.getInput().getPartitionCount()));

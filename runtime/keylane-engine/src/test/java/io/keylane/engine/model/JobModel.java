@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -51,6 +52,7 @@ public final class JobModel {
     private final InputLog<InputRecord> input;
     private final long[] offsets;
     private final long[] partitionWatermarks;
+    private final Map<StoredEntry, StoredEntry> internedEntries = new HashMap<>();
 
     /** The highest watermark that may have passed each partition while that was idle. */
     private final long[] idleWatermarks;
@@ -120,7 +122,17 @@ public final class JobModel {
         });
         windowsByKey.forEach((key, model) ->
                 model.checkCut(getOperatorWatermark(eventTime, WindowProgram.OPERATOR, getKeyGroup(key))));
-        return shards;
+        return shards.stream().map(this::compactState).toList();
+    }
+
+    /** A run keeps the states of thousands of checkpoints, which have mostly equal entries. */
+    private ShardState compactState(ShardState state) {
+        return new ShardState(
+                state.watermark(),
+                Map.copyOf(state.keyWatermarks()),
+                state.entries().stream()
+                        .map(entry -> internedEntries.computeIfAbsent(entry, unused -> entry))
+                        .collect(Collectors.toUnmodifiableSet()));
     }
 
     /** Removes a key's state and timers from the next checkpoint on. */
