@@ -7,7 +7,7 @@
 | Any number of `OverloadException` restarts passed. | `RestartChecker` accepts one, and only in a run that has had a burst of 300 records. After the last fault, at most five attempts may start, apart from rebalancing of attempts that have completed a checkpoint. |
 | With an idle timeout, any watermark could precede any record. | A watermark may pass a partition only at an offset where that has had no record for the timeout, and only up to the highest watermark of that checkpoint. |
 | The densest timer programs had no chained operator. | They have one as often as others. `TaskPropertyTest` gives them fewer records, since one seed took minutes. |
-| Input paused at 20 unread offsets. | It does not pause, except at 100 while a disk stall outlasts the run's steps. Runs with the production store keep the pause: without it, 600 of them filled a test heap of 4 GiB. |
+| Input paused at 20 unread offsets. | It does not pause, except at 100 while a disk stall outlasts the run's steps. Runs with the production store first kept the pause, because 600 of them filled a test heap of 4 GiB without it. Much of that was the model, with a copy of all entries per checkpoint. These now share their entries, and the pause is gone. |
 | No run had a delayed chained watermark. | Half of the window operators feed a keyed operator. No result may be late there, and its watermark must trail by exactly the documented delay. |
 | Only the number of uncommitted records was bounded, and only during the faults. | Each task's cache and pending work are bounded too, also during the catch-up. |
 

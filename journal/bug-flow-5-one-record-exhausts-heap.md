@@ -9,10 +9,10 @@
 | A callback emits 100 MiB, or a `flatMap` 400 MiB | No limit | Above a sixth of the heap, the attempt fails with the record's offset. | `OutOfMemoryError` | The error |
 | 12 results of 15 MB, chained | Emptied buffers stayed allocated. | Outboxes above 8 MiB are not reused, and a callback's buffer is released. | `OutOfMemoryError` | Runs |
 
-A `flatMap` with dead letters buffers its output as objects, whose size is unknown. That buffer has no limit.
+A `flatMap` with dead letters buffers its output as objects, whose size is unknown. [That buffer](bug-flow-9-unbounded-output-buffer.md) was bounded later.
 
 **Test.** In `TaskMemoryTest`: `decodesLargePageOnlyOnce`, `deadLettersPagesOfOneCallbackThatExceedHeapTogether`, `collectsLargeCollectionsOfDifferentTasksOneAfterAnother` and `namesRecordWhoseOutputExceedsSmallHeap`.
-The released buffers and the shrinking cache have no test of their own.
+`releasesBuffersOfLargeOutput` fails if any one of the three buffers is kept, and `shrinksCacheWhileLargeCollectionIsCollected` if the cache does not shrink.
 
 **Cost.** A worker collects one very large collection at a time. A record whose output is a little above a sixth of the heap fails, although it may have fitted. Speed was not measured.
 

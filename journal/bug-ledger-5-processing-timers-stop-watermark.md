@@ -6,6 +6,6 @@
 
 **Fix.** Each bound counts only its kind. With [deferred timers](bug-flow-1-timers-of-many-keys.md), slow keys no longer raise the bound of processing-time timers, which alone ends the reported case.
 
-**Test.** `BackpressureScenarioTest.firesEventTimersWhileOneKeyHasManyProcessingTimers`, which fails on the tested version. It also passes with deferred timers and a common count, so the separate count has no test that fails without it.
+**Test.** `BackpressureScenarioTest.firesEventTimersWhileOneKeyHasManyProcessingTimers`, which fails on the tested version. It also passes with deferred timers and a common count, so `TimerQueueLimitTest.defersNoEventTimerForQueuedProcessingTimersOfItsKey` covers the separate count: without it, the other key waits for 987 slow timers.
 
 **Cost.** A key can have a full queue of each kind, so a checkpoint may wait twice as long for it.
