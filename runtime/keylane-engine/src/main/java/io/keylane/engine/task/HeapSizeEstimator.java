@@ -82,6 +82,7 @@ final class HeapSizeEstimator {
     }
 
     /** The fields of the JDK's classes are not accessible. */
+    @SuppressWarnings("ByteBufferBackingArray") // The whole array is on the heap.
     private long visitContents(Object value) {
         if (value instanceof CharSequence text) {
             return HEADER_BYTES + text.length() * (text.chars().allMatch(character -> character <= 0xff) ? 1L : 2L);
