@@ -20,6 +20,7 @@ import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.flow.DrainBudget;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.keyed.FunctionServices;
@@ -77,7 +78,7 @@ public class TrackerBenchmark extends EngineBenchmark {
             new TaskClock(System::currentTimeMillis),
             operatorWatermarks,
             new RecordCounter(System::currentTimeMillis),
-            Long.MAX_VALUE,
+            new EffectBudget(Long.MAX_VALUE, 1),
             false);
     private final KeyedExecutor executor = new KeyedExecutor(
             epochs,
