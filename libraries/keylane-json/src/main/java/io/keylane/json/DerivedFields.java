@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -30,8 +31,8 @@ final class DerivedFields {
         PROBING
     }
 
-    /** A setter that rounds or clamps maps some initial values to the default. Each of these is exact in a float. */
-    private static final List<Long> PROBE_NUMBERS = List.of(-128L, 127L, 32_767L, 1L << 30, 1L << 41, 1L << 62);
+    /** A setter that rounds or clamps maps some initial values to the default. They are small, since it may allocate by them. */
+    private static final List<Long> PROBE_NUMBERS = List.of(-128L, 127L, 32_767L);
 
     private final JsonDeserializer<?> deserializer;
     private final DeserializationContext context;
@@ -76,7 +77,9 @@ final class DerivedFields {
         try {
             accessor.fixAccess(true);
             Object value = accessor.getValue(bean);
-            if (value instanceof Boolean flag) {
+            if (value == null || dependsOnInitialField(bean, accessor, value)) {
+                return false;
+            } else if (value instanceof Boolean flag) {
                 return value.equals(readProbe(property, accessor, BooleanNode.valueOf(!flag)));
             } else if (value instanceof Number number) {
                 for (long initialValue : PROBE_NUMBERS) {
@@ -87,8 +90,7 @@ final class DerivedFields {
                 }
                 return value.equals(readProbe(property, accessor, IntNode.valueOf(number.doubleValue() == 1 ? 2 : 1)));
             }
-            return value != null
-                    && value.equals(readProbe(property, accessor, TextNode.valueOf(value.equals('a') ? "b" : "a")));
+            return value.equals(readProbe(property, accessor, TextNode.valueOf(value.equals('a') ? "b" : "a")));
         } catch (RuntimeException exception) {
             if (FailureAttribution.isOutage(exception)) {
                 throw exception;
@@ -97,6 +99,27 @@ final class DerivedFields {
         } finally {
             context.setAttribute(DerivedFields.class, Mode.ENABLED);
         }
+    }
+
+    /** A setter may discard every probe. So this one bypasses it, and changes the primitive fields of a new instance. */
+    private boolean dependsOnInitialField(Object bean, AnnotatedMember accessor, Object value) throws IOException {
+        if (!(deserializer instanceof BeanDeserializer beans)
+                || !beans.getValueInstantiator().canCreateUsingDefault()
+                || beans.getValueInstantiator().canCreateFromObjectWith()) {
+            // No instance exists before the input is bound, so nothing shows that the input has set such a field.
+            return InitialFields.hasDefaultInOwnField(bean, accessor, context.getConfig());
+        }
+        Object instance = beans.getValueInstantiator().createUsingDefault(context);
+        try {
+            // Otherwise the input has changed the value, perhaps by adding to a field.
+            if (!value.equals(accessor.getValue(instance))) {
+                return false;
+            }
+        } catch (IllegalArgumentException getterNeedsInput) {
+            return false;
+        }
+        InitialFields.changePrimitives(instance, accessor, context.getConfig());
+        return !value.equals(accessor.getValue(beans.deserialize(createParser(), context, instance)));
     }
 
     /** Returns what {@code accessor} reads after a probe, or null if the type or the setter refuses {@code initialValue}. */

@@ -3,6 +3,7 @@ package io.keylane.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -119,7 +120,67 @@ class WrittenInputTest {
         }
     }
 
+    static final class Cart {
+        public List<String> items = List.of();
+
+        public int getItemCount() {
+            return items.size();
+        }
+
+        public void setItemCount(int capacity) {
+            if (capacity > 1 << 20) {
+                throw new OutOfMemoryError("capacity=" + capacity);
+            }
+        }
+    }
+
+    static final class Merchant {
+        private int code;
+        private char side;
+
+        public int getCategory() {
+            return code;
+        }
+
+        public void setCategory(int category) {
+            code = category >= 700 && category <= 9999 ? category : 0;
+        }
+
+        public void setCategoryText(String text) {
+            setCategory(Integer.parseInt(text));
+        }
+
+        public char getSide() {
+            return side;
+        }
+
+        public void setSide(char side) {
+            this.side = side == 'B' || side == 'S' ? side : 0;
+        }
+    }
+
+    static final class Terminal {
+        public final String name;
+        private int category;
+
+        @JsonCreator
+        Terminal(@JsonProperty("name") String name) {
+            this.name = name;
+        }
+
+        public int getCategory() {
+            return category;
+        }
+
+        public void setCategory(int category) {
+            this.category = category >= 700 && category <= 9999 ? category : 0;
+        }
+    }
+
     record Input(
+            Cart cart,
+            Merchant merchant,
+            Terminal terminal,
             Order order,
             Invoice invoice,
             Reading reading,
@@ -158,6 +219,10 @@ class WrittenInputTest {
             "prices":[{"text":"0.00","quantity":1}]           | "cents":0,"euros":0,"free":true
             "order":{"cardId":"a","other":1}                  | "cardId":"a"
             "order":{"cents":2,"fee_amount":3,"other":1}      | "fee_amount":3
+            "cart":{"items":["book"]}                         | "itemCount":1
+            "cart":{"items":[]}                               | "itemCount":0
+            "merchant":{"categoryText":"5411","side":"B"}     | "category":5411
+            "merchant":{"categoryText":"0","side":"B"}        | "category":0
             "invoice":{"net_amounts":1}                       | "net_amount":null
             "reading":{"level":1,"timeMillis":1500}           | "level":100,"timeMillis":1000
             "week":"2026-W10-1"                               | "2026-W10-1"
@@ -186,6 +251,9 @@ class WrittenInputTest {
             "order":{"fee_amuont":1}               | the unknown field 'fee_amuont'
             "order":{"fee_amount":1,"reason":"a"}  | cents': the value is missing
             "order":{"fee_reason":"a"}             | amount': the value is missing
+            "merchant":{"mcc":5411,"side":"B"}     | 'merchant.category': the value is missing
+            "merchant":{"category":5411}           | 'merchant.side': the value is missing
+            "terminal":{"name":"a"}                | 'terminal.category': the value is missing
             "reading":{"level":1}                  | 'reading.timeMillis': the value is missing
             "reading":{"timeMillis":1}             | 'reading.level': the value is missing
             "weekYear":"2026-03-02"                | Y is the week-based year

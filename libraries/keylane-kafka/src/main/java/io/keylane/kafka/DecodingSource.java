@@ -8,10 +8,13 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.FailureAttribution;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a decoder to the records of a topic, on the task's thread. */
 record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDecoder<T> decoder) implements Source<T> {
@@ -81,6 +84,28 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
         };
     }
 
+    /** A decoder may change its input, for example decrypt it in place, and a dead letter must have the original. */
+    static ConsumerRecord<byte[], byte[]> copyRecord(ConsumerRecord<byte[], byte[]> record) {
+        RecordHeaders headers = new RecordHeaders();
+        record.headers().forEach(header -> headers.add(header.key(), copyBytes(header.value())));
+        return new ConsumerRecord<>(
+                record.topic(),
+                record.partition(),
+                record.offset(),
+                record.timestamp(),
+                record.timestampType(),
+                record.serializedKeySize(),
+                record.serializedValueSize(),
+                copyBytes(record.key()),
+                copyBytes(record.value()),
+                headers,
+                record.leaderEpoch());
+    }
+
+    private static byte @Nullable [] copyBytes(byte @Nullable [] bytes) {
+        return bytes == null ? null : bytes.clone();
+    }
+
     private record DecodingOutput<T>(SourceOutput<T> output, KafkaDecoder<T> decoder)
             implements SourceOutput<ConsumerRecord<byte[], byte[]>> {
         @Override
@@ -96,6 +121,14 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
                 if (!isInvalid) {
                     throw failure;
                 }
+                output.rejectRecord(partition, offset, record, failure);
+                return;
+            } catch (OutOfMemoryError error) {
+                throw error;
+            } catch (Error error) {
+                // With that cause, the record can be skipped, but does not become a dead letter.
+                var failure = new ConnectorException(
+                        describeRecord(record) + error.getClass().getName(), new UnattributedException(error));
                 output.rejectRecord(partition, offset, record, failure);
                 return;
             }

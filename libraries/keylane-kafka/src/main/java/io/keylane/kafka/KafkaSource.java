@@ -104,7 +104,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     /** Returns a source of the values, as {@code format} reads them. It skips records without a value. */
     public <T> Source<T> decodeValues(Serializer<T> format) {
-        return decodeRecords(record -> record.value() == null ? null : format.fromBytes(record.value()));
+        return new DecodingSource<>(this, record -> record.value() == null ? null : format.fromBytes(record.value()));
     }
 
     /** Returns a source of the values, as a configured {@code serde} reads them. It skips records without a value, and null results. */
@@ -116,7 +116,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     /** Returns a source of the results of {@code decoder}. */
     public <T> Source<T> decodeRecords(KafkaDecoder<T> decoder) {
-        return new DecodingSource<>(this, decoder);
+        return new DecodingSource<>(this, record -> decoder.decodeRecord(DecodingSource.copyRecord(record)));
     }
 
     private SharedClients getClients() {

@@ -9,6 +9,7 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
@@ -18,6 +19,7 @@ import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.Serde;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Test;
 
 class KafkaFormatsTest extends BrokerFixture {
     private final List<Long> rejectedOffsets = new ArrayList<>();
+    private final List<Object> rejectedInputs = new ArrayList<>();
     private boolean acceptsRejections;
 
     @Test
@@ -113,6 +116,44 @@ class KafkaFormatsTest extends BrokerFixture {
     }
 
     @Test
+    void locatesRecordWhoseDecoderThrowsAnError() {
+        publishRecords(KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING), "a");
+
+        assertThatThrownBy(() -> readRecords(
+                        source.decodeRecords(record -> {
+                            throw new StackOverflowError();
+                        }),
+                        1))
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining("partition=0, offset=0: java.lang.StackOverflowError")
+                .hasCauseInstanceOf(UnattributedException.class);
+    }
+
+    @Test
+    void rejectsRecordWithoutChangesOfItsDecoder() throws InterruptedException {
+        publishRecords(
+                KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING), "a", "b");
+        acceptsRejections = true;
+
+        readRecords(
+                source.decodeRecords(record -> {
+                    record.key()[0] = 'x';
+                    record.value()[0] = 'x';
+                    record.headers().add("decoded", null);
+                    if (record.offset() == 0) {
+                        throw new IllegalArgumentException("Injected");
+                    }
+                    return record;
+                }),
+                1);
+
+        var rejected = (ConsumerRecord<?, ?>) rejectedInputs.get(0);
+        assertThat((byte[]) rejected.key()).asString(UTF_8).isEqualTo("a");
+        assertThat((byte[]) rejected.value()).asString(UTF_8).isEqualTo("a");
+        assertThat(rejected.headers().lastHeader("decoded")).isNull();
+    }
+
+    @Test
     void adaptsASerdeForKeysAndState() {
         SerdeFormat<Long> format = SerdeFormat.forSerde("totals", Serdes.Long());
 
@@ -151,6 +192,7 @@ class KafkaFormatsTest extends BrokerFixture {
                     throw failure;
                 }
                 rejectedOffsets.add(offset);
+                rejectedInputs.add(input);
             }
 
             @Override

@@ -3,6 +3,7 @@ package io.keylane.api.function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.DataInputStream;
@@ -11,11 +12,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.MalformedURLException;
+import java.net.URL;
 import java.text.ParseException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailureAttributionTest {
     private static final class LookupException extends Exception {
@@ -63,6 +66,15 @@ class FailureAttributionTest {
     @MethodSource("listDataErrors")
     void attributesInvalidDataToRecord(Exception exception) {
         assertThat(FailureAttribution.isInvalidData(exception)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mailto:", "jar:x", "http://[", "http://host:port"})
+    void attributesInvalidUrlToRecord(String text) {
+        Throwable exception = catchThrowable(() -> new URL(text));
+
+        assertThat(FailureAttribution.isInvalidData(new IllegalArgumentException(exception)))
+                .isTrue();
     }
 
     static Stream<Exception> listOutagesThatOnlyAMessageDescribes() {

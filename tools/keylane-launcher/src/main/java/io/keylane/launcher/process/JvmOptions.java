@@ -25,6 +25,8 @@ final class JvmOptions {
     static List<String> getCommonOptions() {
         List<String> options = new ArrayList<>(List.of(
                 "-XX:+ExitOnOutOfMemoryError",
+                // The default stack overflows for a polymorphic JSON value within the limit of 1,000 levels.
+                "-Xss8m",
                 // Avoids full collections while classes are loaded.
                 "-XX:MetaspaceSize=128m",
                 // Sampled buffers would record stack traces.

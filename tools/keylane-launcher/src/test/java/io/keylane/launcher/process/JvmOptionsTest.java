@@ -1,10 +1,15 @@
 package io.keylane.launcher.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.keylane.json.JsonFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +36,33 @@ class JvmOptionsTest {
                 .contains("-XX:+AlwaysPreTouch");
         assertThat(JvmOptions.selectOptions(describeWorker("4MiB"), 100_000, List.of()))
                 .doesNotContain("-XX:+AlwaysPreTouch");
+    }
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+    @JsonSubTypes(@JsonSubTypes.Type(value = Comment.class, name = "comment"))
+    interface Post {}
+
+    record Comment(Post reply) implements Post {
+        public static void main(String[] arguments) {
+            JsonFormat.forClass(Post.class)
+                    .fromJson("{\"@type\":\"comment\",\"reply\":".repeat(1000) + "null" + "}".repeat(1000));
+        }
+    }
+
+    @Test
+    void hasStackForJsonAtItsNestingLimit() throws Exception {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(JvmOptions.getCommonOptions());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Comment.class.getName()));
+        Path log = directory.resolve("output.log");
+
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+
+        assertThat(process.waitFor()).as(() -> contentOf(log.toFile())).isZero();
     }
 
     private long getHeapMebibytes(String stateCache) throws IOException {
