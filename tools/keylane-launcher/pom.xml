@@ -29,5 +29,10 @@
       <groupId>io.keylane</groupId>
       <artifactId>keylane-transfer</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-json</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

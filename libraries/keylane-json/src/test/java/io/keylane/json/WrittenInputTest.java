@@ -1,5 +1,8 @@
 package io.keylane.json;
 
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -177,7 +180,20 @@ class WrittenInputTest {
         }
     }
 
+    static final class Shop {
+        private String category = "0";
+
+        public int getCategory() {
+            return Integer.parseInt(category);
+        }
+
+        public void setCategory(int category) {
+            this.category = category >= 700 && category <= 9999 ? Integer.toString(category) : "0";
+        }
+    }
+
     record Input(
+            Shop shop,
             Cart cart,
             Merchant merchant,
             Terminal terminal,
@@ -260,5 +276,14 @@ class WrittenInputTest {
             """)
     void refusesIncompleteOrChangedValue(String field, String expectedCause) {
         assertThatThrownBy(() -> FORMAT.fromJson("{" + field + "}")).hasMessageContaining(expectedCause);
+    }
+
+    /** Expected to fail: for each probe, this setter equals one without effect beside a derived getter. */
+    @Test
+    void refusesMissingPrimitiveWhoseSetterDiscardsAllProbes() {
+        Throwable refusal = catchThrowable(() -> FORMAT.fromJson("{\"shop\":{}}"));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(refusal).hasMessageContaining("the value is missing"));
     }
 }
