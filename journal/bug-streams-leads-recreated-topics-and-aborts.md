@@ -8,13 +8,11 @@
 had none of the stream's records, and published them again. Kafka 4.1 refuses the old id.
 
 **Fix.** If the new topic has state of the stream's producer id, the takeover keeps the old counts, and so drops those records.
-That missed a batch which arrives after the takeover's lookup, as from a paused worker. So the takeover now continues the sequences also without such state, and Kafka refuses whichever copy is second. It first stores the new topic's end offsets, in case the state expires.
+That missed [a batch which arrives later](bug-edges-1-delayed-batch-in-recreated-topic.md).
 
-**Remaining.** A topic with fewer partitions is written in transactions, since its records must [change their partitions](bug-clients-4-recreated-with-fewer-partitions.md). The old producer id cannot be fenced there: a higher epoch needs a batch with a record, or Alter on the cluster.
+**Test.** `SequenceSinkTest.dropsReplayedRecordsThatRecreatedTopicHasAccepted`, which rewrites the request's topic id. No broker of 4.0 was run.
 
-**Test.** `SequenceSinkTest.dropsReplayedRecordsThatRecreatedTopicHasAccepted`, `publishesOnceIfBatchReachesRecreatedTopicAfterTakeover`, `dropsReplayedRecordsOfRecreatedTopicAfterProducerStateHasExpired` and the expected failure `publishesOnceIfBatchReachesSmallerRecreatedTopicAfterTakeover`, which rewrite the request's topic id. No broker of 4.0 was run.
-
-**Cost.** One more progress record.
+**Cost.** None.
 
 ## A deleted partition counts as committed if another one has a marker
 

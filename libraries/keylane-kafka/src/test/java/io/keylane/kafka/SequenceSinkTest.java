@@ -3,7 +3,6 @@ package io.keylane.kafka;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -16,7 +15,6 @@ import io.keylane.api.serialization.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -139,64 +137,6 @@ class SequenceSinkTest extends BrokerFixture {
     /** Kafka 4.0 identifies a batch's topic by name. The test gives the request the new topic's id instead. */
     @Test
     void dropsReplayedRecordsThatRecreatedTopicHasAccepted() throws Exception {
-        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(/* isWriterKilled= */ false);
-        broker.produceRecords(List.of(new ProducerRecord<>(topic, "other")));
-        batch.deliverRequest();
-        try (StreamWriter current = openStream()) {
-            assertThat(current.readProgress()).containsExactly(1);
-            publishValues(current, 2, "b", "c");
-            assertVisibleOutput(current, "other", "b", "c");
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void publishesOnceIfBatchReachesRecreatedTopicAfterTakeover(boolean isBeforeReplay) throws Exception {
-        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(/* isWriterKilled= */ true);
-        try (StreamWriter current = openStream()) {
-            assertThat(current.readProgress()).containsExactly(1);
-            if (isBeforeReplay) {
-                batch.deliverRequest();
-            }
-            publishValues(current, 2, "b", "c");
-            batch.deliverRequest();
-            assertVisibleOutput(current, "b", "c");
-        }
-    }
-
-    @Test
-    void dropsReplayedRecordsOfRecreatedTopicAfterProducerStateHasExpired() throws Exception {
-        recreateTopicWithBatchInFlight(/* isWriterKilled= */ true);
-        try (StreamWriter second = openStream()) {
-            publishValues(second, 2, "b");
-        }
-        broker.expireProducerStates(new TopicPartition(topic, 0));
-        try (StreamWriter third = openStream()) {
-            assertThat(third.readProgress()).containsExactly(1);
-            publishValues(third, 2, "b", "c");
-            assertVisibleOutput(third, "b", "c");
-        }
-    }
-
-    /** Expected to fail: a topic with fewer partitions is written in transactions, whose producer id does not refuse the batch. */
-    @Test
-    void publishesOnceIfBatchReachesSmallerRecreatedTopicAfterTakeover() throws Exception {
-        addPartitions(sink, 2);
-        sink.setPartitionCounts(
-                Map.of(sink.discoverPartitionCounts().keySet().iterator().next(), 1));
-        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(/* isWriterKilled= */ true);
-        try (StreamWriter current = openStream()) {
-            publishValues(current, 2, "b");
-            batch.deliverRequest();
-
-            assertThatExceptionOfType(AssertionError.class)
-                    .isThrownBy(() -> assertVisibleOutput(current, "b"))
-                    .withMessageContaining("[\"b\", \"b\"]");
-        }
-    }
-
-    /** Returns a former writer's request with the value "b". It has the new topic's id, since Kafka 4.0 reads only the name. */
-    private RequestProxy.HeldRequest recreateTopicWithBatchInFlight(boolean isWriterKilled) throws Exception {
         try (StreamWriter former = startAttempt()) {
             publishValues(former, 1, "a");
             former.storeProgress(false);
@@ -212,14 +152,15 @@ class SequenceSinkTest extends BrokerFixture {
                     1);
             int idOffset = new String(frame, ISO_8859_1).indexOf(new String(formerId, ISO_8859_1));
             System.arraycopy(getTopicIdBytes(), 0, frame, idOffset, formerId.length);
-            if (isWriterKilled) {
-                former.close();
-            }
+            broker.produceRecords(List.of(new ProducerRecord<>(topic, "other")));
+            interception.get().deliverRequest();
             interception.get().client().close();
-            assertThatThrownBy(publication::get).hasMessageContaining(isWriterKilled ? "closed" : "recreated");
-            // It waits for the leader of the new partition.
-            assertThat(source.discoverPartitions()).hasSize(1);
-            return interception.get();
+            assertThatThrownBy(publication::get).hasMessageContaining("recreated");
+        }
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(1);
+            publishValues(current, 2, "b", "c");
+            assertVisibleOutput(current, "other", "b", "c");
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
@@ -50,7 +51,8 @@ final class TestBroker implements AutoCloseable {
         this(directory, controller, Map.of());
     }
 
-    TestBroker(Path directory, TestBroker controller, Map<String, String> extraProperties) throws IOException {
+    TestBroker(Path directory, TestBroker controller, Map<String, String> extraProperties, String... formatOptions)
+            throws IOException {
         boolean isController = controller == null;
         controllerAddress = isController ? findFreeAddress() : controller.controllerAddress;
         String proxiedAddress = findFreeAddress();
@@ -82,7 +84,10 @@ final class TestBroker implements AutoCloseable {
         try (Writer writer = Files.newBufferedWriter(configFile)) {
             properties.store(writer, null);
         }
-        String[] arguments = {"format", "--config", configFile.toString(), "--cluster-id=" + CLUSTER_ID};
+        String[] arguments = Stream.concat(
+                        Stream.of("format", "--config", configFile.toString(), "--cluster-id=" + CLUSTER_ID),
+                        Stream.of(formatOptions))
+                .toArray(String[]::new);
         assertThat(StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream())))
                 .isZero();
         startServer();

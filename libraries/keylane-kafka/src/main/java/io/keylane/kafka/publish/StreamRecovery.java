@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Compaction may remove an uncommitted progress record at any time, so it is committed again before a writer relies on it.
  */
 final class StreamRecovery {
+    /** The level of 4.0-IV3. No broker of Kafka 4.0 runs in a cluster with a higher one. */
+    private static final int KAFKA_4_0_METADATA_VERSION = 25;
+
     private final TransactionSession session;
     private final TransactionCommitter committer;
     private final ProgressLog log;
@@ -79,7 +82,7 @@ final class StreamRecovery {
                 resolvedTopics.add(resolveTopic(topic, uncommitted, hasSameProducer));
             } else if (currentId != null && topic.usesSequences()) {
                 boolean hasRecords = hasProducerState(topic, record.producerId());
-                if (hasRecords || (!record.isSealed() && hasAllPartitions(topic))) {
+                if (hasRecords || (!record.isSealed() && mayHaveKafka40Broker())) {
                     resolvedTopics.add(resolveTopic(
                             moveToRecreatedTopic(topic, currentId, hasRecords), uncommitted, hasSameProducer));
                 }
@@ -190,10 +193,8 @@ final class StreamRecovery {
                         && entry.getValue().findState(producerId) != null);
     }
 
-    /** Otherwise stored records may need another partition, which only transactions permit. */
-    private boolean hasAllPartitions(ProgressRecord.Topic topic) {
-        return topic.positions().stream()
-                .allMatch(position -> states.containsKey(new TopicPartition(topic.name(), position.partition())));
+    private boolean mayHaveKafka40Broker() {
+        return new ClusterAdmin(retries).getFeatureLevel("metadata.version") <= KAFKA_4_0_METADATA_VERSION;
     }
 
     /**

@@ -1,0 +1,145 @@
+package io.keylane.kafka;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An output topic without transactions is recreated with one partition, in a cluster that may have brokers of Kafka 4.0. */
+@Timeout(120)
+class RecreatedOutputTest {
+    private static TestBroker broker;
+    private static int topicCount;
+
+    private final String topic = "recreated-" + ++topicCount;
+    private KafkaSink<String> sink;
+    private KafkaSource source;
+
+    @BeforeAll
+    static void startBroker(@TempDir Path directory) throws IOException {
+        broker = new TestBroker(directory, null, Map.of(), "--release-version=4.0");
+    }
+
+    @AfterAll
+    static void stopBroker() throws IOException {
+        broker.close();
+    }
+
+    @ParameterizedTest(name = "formerCount={0} isBeforeReplay={1}")
+    @CsvSource({"1, false", "1, true", "2, false"})
+    void publishesOnceIfBatchArrivesAfterTakeover(int formerCount, boolean isBeforeReplay) throws Exception {
+        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(formerCount);
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(0);
+            if (isBeforeReplay) {
+                batch.deliverRequest();
+            }
+            publishValues(current, 0, "a", "b");
+            batch.deliverRequest();
+
+            TestOutput.assertVisibleOutput(sink, current, source, "a", "b");
+        }
+    }
+
+    @Test
+    void dropsReplayedRecordsAfterProducerStateHasExpired() throws Exception {
+        recreateTopicWithBatchInFlight(1);
+        try (StreamWriter second = openStream()) {
+            publishValues(second, 0, "a");
+        }
+        broker.expireProducerStates(new TopicPartition(topic, 0));
+        try (StreamWriter third = openStream()) {
+            assertThat(third.readProgress()).containsExactly(0);
+            publishValues(third, 0, "a", "b");
+
+            TestOutput.assertVisibleOutput(sink, third, source, "a", "b");
+        }
+    }
+
+    @Test
+    void stopsUntilPartitionOfStoredRecordIsAdded() throws Exception {
+        recreateTopicWithBatchInFlight(2);
+        try (StreamWriter second = openStream()) {
+            assertThatThrownBy(() -> publishValues(second, 1, "a"))
+                    .isInstanceOf(ConnectorException.class)
+                    .hasMessageContaining("Add partitions");
+        }
+        broker.setPartitionCount(topic, 2);
+        try (StreamWriter third = openStream()) {
+            assertThat(third.readProgress()).containsExactly(0);
+            publishValues(third, 1, "a");
+        }
+        try (var reader = new TestReader(source, source.discoverPartitions())) {
+            assertThat(reader.readThrough("a")).containsExactly("a");
+        }
+    }
+
+    /** Returns a killed writer's request with the value "a" for partition 0. It has the new topic's id, since Kafka 4.0 reads only the name. */
+    private RequestProxy.HeldRequest recreateTopicWithBatchInFlight(int formerCount) throws Exception {
+        broker.createTopic(new NewTopic(topic, formerCount, (short) 1).configs(TestOutput.SEQUENCE_CONFIG));
+        KafkaCluster cluster = KafkaCluster.builder(broker.getProxy().getAddress())
+                .setProgressTopic(topic + "-progress")
+                .build();
+        source = KafkaSource.builder(cluster, topic).build();
+        sink = TestOutput.openSink(cluster, topic);
+        String formerId = getTopicIdText();
+        StreamWriter former = openStream();
+        former.startAttempt(new byte[1]);
+        var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+        var publication = CompletableFuture.runAsync(() -> publishValues(former, 0, "a"));
+        byte[] frame = interception.get().frame();
+        former.close();
+        assertThatThrownBy(publication::get).hasMessageContaining("closed");
+        broker.recreateTopic(cluster, topic, 1);
+        int idOffset = new String(frame, ISO_8859_1).indexOf(formerId);
+        ByteBuffer.wrap(frame).put(idOffset, getTopicIdText().getBytes(ISO_8859_1));
+        return interception.get();
+    }
+
+    /** Returns one character for each byte of the id. It waits for the topic's leaders. */
+    private String getTopicIdText() {
+        Uuid id = Uuid.fromString(source.discoverPartitions().get(0).identity());
+        ByteBuffer bytes = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(id.getMostSignificantBits())
+                .putLong(id.getLeastSignificantBits());
+        return new String(bytes.array(), ISO_8859_1);
+    }
+
+    private void publishValues(StreamWriter writer, int partition, String... values) {
+        EncodedRecords records = consumer -> List.of(values).forEach(value -> {
+            ByteWriter stored = new ByteWriter();
+            var record = new KafkaRecordWriter(topic.getBytes(UTF_8), stored);
+            record.writeValue(value);
+            record.writePartition(partition);
+            consumer.accept(new ByteReader(stored.toByteArray()));
+        });
+        writer.publishRecords(records, new byte[] {1});
+    }
+
+    private StreamWriter openStream() {
+        return sink.getDestination().openStream(topic, 0);
+    }
+}
