@@ -28,6 +28,9 @@ public interface StateStore extends AutoCloseable {
 
     ShardPosition getDurablePosition(long shard);
 
+    /** Throws {@link StoreException} if a failure, also of background work, has stopped the store. Does not block. */
+    void checkRunning();
+
     /** Returns whether the store knows, without a read, that the shard is corrupt until it is deleted. */
     default boolean isDamaged(long shard) {
         return false;

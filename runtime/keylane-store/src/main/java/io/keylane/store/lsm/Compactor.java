@@ -186,7 +186,7 @@ final class Compactor {
         if (shard.isFullMergeRequested) {
             choices = Stream.concat(
                     Stream.of(new Choice(0, runs.length, Purpose.SPACE)),
-                    choices.filter(choice -> runs.length >= URGENT_RUN_COUNT));
+                    choices.filter(choice -> runs.length >= URGENT_RUN_COUNT && !shard.isRestore));
         }
         return choices.filter(choice -> Collections.disjoint(shard.compactingRuns, selectInputs(shard, choice)));
     }

@@ -23,14 +23,16 @@ final class LargeSegmentWriter {
     private final StoreLock lock;
     private final WriteBuffer writeBuffer;
     private final Flusher flusher;
+    private final Compactor compactor;
     private final Counter flushedBytes;
     private final RunMerger.Scratch scratch = new RunMerger.Scratch();
 
-    LargeSegmentWriter(StoreContext context, WriteBuffer writeBuffer, Flusher flusher) {
+    LargeSegmentWriter(StoreContext context, WriteBuffer writeBuffer, Flusher flusher, Compactor compactor) {
         this.context = context;
         this.lock = context.lock();
         this.writeBuffer = writeBuffer;
         this.flusher = flusher;
+        this.compactor = compactor;
         this.flushedBytes = context.meters().counter("keylane.store.flushed.bytes");
     }
 
@@ -49,8 +51,10 @@ final class LargeSegmentWriter {
                         context, shard, createMemtable(partReader.apply(partIndex)), scratch));
                 parts.addAll(0, Stream.ofNullable(part).toList());
             }
-            Run run = writeRun(RunMerger.createPartMerge(context, shard, parts, position.watermark(), scratch));
+            RunMerger merger = RunMerger.createPartMerge(context, shard, parts, position.watermark(), scratch);
+            Run run = writeRun(merger);
             try (var unused = lock.acquire()) {
+                compactor.recordFlush(merger.getWorkBytes());
                 lock.waitUntil(
                         () -> shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null);
                 flushMemtables(shard);

@@ -187,6 +187,11 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public void checkRunning() {
+        lock.checkRunning();
+    }
+
+    @Override
     public boolean isDamaged(long shardId) {
         Shard shard = shards.findShard(shardId);
         return shard != null && shard.corruption != null;
@@ -245,7 +250,8 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public void applySegmentParts(long shardId, ShardPosition position, int partCount, IntFunction<byte[]> partReader) {
-        new LargeSegmentWriter(context, writeBuffer, flusher).applyParts(shardId, position, partCount, partReader);
+        new LargeSegmentWriter(context, writeBuffer, flusher, compactor)
+                .applyParts(shardId, position, partCount, partReader);
     }
 
     @Override

@@ -4,6 +4,8 @@ import io.keylane.store.BackgroundTask;
 import io.keylane.store.StoreException;
 import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,12 +14,16 @@ import org.slf4j.LoggerFactory;
 final class MergeTask implements BackgroundTask {
     private static final Logger LOG = LoggerFactory.getLogger(MergeTask.class);
 
+    /** The other replicas copy the output of a restore's merge, so no scrub could find an error in it. */
+    private record Verification(@Nullable Run output, RunComparison comparison) {}
+
     private final StoreContext context;
     private final Compactor compactor;
     private final Counter compactedBytes;
     private final RunMerger.Scratch scratch = new RunMerger.Scratch();
     private volatile Compactor.@Nullable Merge currentMerge;
     private @Nullable RunMerger merger;
+    private @Nullable Verification verification;
 
     MergeTask(StoreContext context, Compactor compactor) {
         this.context = context;
@@ -43,7 +49,11 @@ final class MergeTask implements BackgroundTask {
             endMerge(merge);
         } else {
             try {
-                continueMerge(merge);
+                if (verification == null) {
+                    continueMerge(merge);
+                } else {
+                    continueVerification(merge, verification);
+                }
             } catch (StoreException e) {
                 if (!e.isCorruption()) {
                     throw e;
@@ -67,8 +77,32 @@ final class MergeTask implements BackgroundTask {
         if (isFinished) {
             Run output = merger.finishRun(compactedBytes);
             merger = null;
-            compactor.installOutput(merge, output);
+            if (merge.shard().isRestore) {
+                long reclaimedExpiry = merge.inputs().get(0).getReclaimedExpiry();
+                verification = new Verification(
+                        output, new RunComparison(context.hasher(), null, merge.inputs(), output, reclaimedExpiry));
+            } else {
+                compactor.installOutput(merge, output);
+                endMerge(merge);
+            }
+        }
+    }
+
+    /** Reads the inputs a second time, and the output as it is stored. A restore merges all runs, so none is older. */
+    private void continueVerification(Compactor.Merge merge, Verification current) {
+        RunComparison.Result result;
+        ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
+        try {
+            result = current.comparison().compareNextKeys(context.getSizes().stepEntryCount(), List.of());
+        } finally {
+            context.readEpochs().endRead(epoch);
+        }
+        if (result == RunComparison.Result.EQUAL) {
+            verification = null;
+            compactor.installOutput(merge, current.output());
             endMerge(merge);
+        } else if (result != RunComparison.Result.UNFINISHED) {
+            throw StoreException.createCorruption("the merged run of a restore differs from its inputs");
         }
     }
 
@@ -76,7 +110,11 @@ final class MergeTask implements BackgroundTask {
         if (merger != null) {
             merger.abortRun();
         }
+        if (verification != null) {
+            context.runs().releaseRuns(Stream.ofNullable(verification.output()).toList());
+        }
         merger = null;
+        verification = null;
         currentMerge = null;
         compactor.endMerge(merge);
     }

@@ -34,7 +34,7 @@ final class RunComparison {
     private final long reclaimedExpiry;
     private final @Nullable Memtable memtable;
     private final List<SortedCursor> localSources;
-    private final SortedCursor copiedEntries;
+    private final @Nullable SortedCursor copiedEntries;
     private @Nullable CursorMerger localEntries;
     private @Nullable SortedCursor nextLocal;
     private @Nullable SortedCursor nextCopied;
@@ -44,15 +44,20 @@ final class RunComparison {
     /**
      * Reads nothing yet. The caller keeps the memtable and all runs allocated during each step.
      *
+     * @param copiedRun null if it has no entry
      * @param reclaimedExpiry the watermark that applies to the newest local entries, and so to the copied run
      */
     RunComparison(
-            KeyHasher hasher, @Nullable Memtable memtable, List<Run> localRuns, Run copiedRun, long reclaimedExpiry) {
+            KeyHasher hasher,
+            @Nullable Memtable memtable,
+            List<Run> localRuns,
+            @Nullable Run copiedRun,
+            long reclaimedExpiry) {
         this.hasher = hasher;
         this.memtable = memtable;
         this.reclaimedExpiry = reclaimedExpiry;
         localSources = new ArrayList<>(localRuns.stream().map(Run::openCursor).toList());
-        copiedEntries = copiedRun.openCursor().raiseReclaimedExpiry(reclaimedExpiry);
+        copiedEntries = copiedRun == null ? null : copiedRun.openCursor().raiseReclaimedExpiry(reclaimedExpiry);
     }
 
     /** Either side may lack deleted and reclaimed entries that hide nothing in {@code olderRuns}. */
@@ -92,7 +97,7 @@ final class RunComparison {
     }
 
     private @Nullable SortedCursor findNextCopied() {
-        return copiedEntries.advance() ? copiedEntries : null;
+        return copiedEntries != null && copiedEntries.advance() ? copiedEntries : null;
     }
 
     /** Null follows all keys. */

@@ -139,6 +139,11 @@ public final class MemoryStateStore implements StateStore {
     }
 
     @Override
+    public synchronized void checkRunning() {
+        checkDisk();
+    }
+
+    @Override
     public synchronized boolean isDamaged(long shard) {
         return divergentShards.contains(shard);
     }

@@ -8,6 +8,7 @@ import static io.keylane.store.StoreFixtures.openImport;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static io.keylane.store.StoreFixtures.scanSnapshot;
 import static io.keylane.store.StoreFixtures.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.store.RunExchange.Role;
@@ -15,10 +16,15 @@ import io.keylane.store.ShardImport;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.testing.SimulatedStoreDisk;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +182,45 @@ class ShardImportTest {
         assertThat(source.getMeter("compacted.bytes")).isZero();
         source.getExchange().setMergeBarriers(Map.of());
         waitUntil(() -> source.getMeter("compacted.bytes") > 0);
+    }
+
+    @Test
+    void repeatsRestoreWhoseMergeHasWrittenWrongValueWithValidChecksum() {
+        addRun(10, source);
+        AtomicInteger tableCount = new AtomicInteger();
+        SimulatedStoreDisk disk = new SimulatedStoreDisk();
+        InvocationHandler handler = (proxy, method, arguments) -> {
+            if (method.getName().equals("writeData")) {
+                byte[] bytes = (byte[]) arguments[1];
+                int offset = (int) arguments[2];
+                int index = new String(bytes, offset, (int) arguments[3], ISO_8859_1).indexOf("v".repeat(100));
+                // The first table is the copy, and the second the output of the merge.
+                if (index >= 0 && tableCount.incrementAndGet() == 2) {
+                    addCrcPolynomial(bytes, offset + index);
+                }
+            }
+            return method.invoke(disk, arguments);
+        };
+        var faultyDisk = (StoreDisk)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {StoreDisk.class}, handler);
+
+        try (LsmStateStore store = LsmStateStore.open(faultyDisk, 512 << 20, new SimpleMeterRegistry());
+                ShardSnapshot snapshot = source.store().openSnapshot(0)) {
+            ShardImport restore = store.openRestore(0, createPosition(1), snapshot.listRuns());
+            copyParts(snapshot, restore, Long.MAX_VALUE);
+            store.finishImports(List.of(restore));
+
+            assertThat(scanShard(store, 0)).isEqualTo(scanShard(source.store(), 0));
+            assertThat(tableCount).hasValue(4);
+        }
+    }
+
+    /** Changes five bytes, and keeps the CRC-32C of any range that contains them. */
+    private static void addCrcPolynomial(byte[] bytes, int offset) {
+        long polynomial = 0x1_05EC_76F1L;
+        for (int index = 0; index < 5; index++) {
+            bytes[offset + index] = (byte) (bytes[offset + index] ^ (polynomial >>> (Byte.SIZE * index)));
+        }
     }
 
     @Test
