@@ -18,12 +18,26 @@ A repair, move or savepoint copied from one replica. The scrub then counted the 
 **What is impossible.** With one replica lost and two that differ under valid checksums, the two cases "a is wrong" and "b is wrong" leave the same kind of evidence, so no rule picks the correct one in both.
 The former expected failure asked for that. Its replacement requires that neither is copied, that `status` names the shard, and that stopping the faulty node repairs it.
 
-**Not covered.** A segment that changes in one node's memory before its log record gets a checksum can be copied from that log. So can an error in the one merge that a restore makes of each shard.
-Both are like an error in the worker that wrote the segment. Reads, and so exports, still come from one replica.
-
 **Tests.** `RunExchangeTest.refusesFlushThatDiffersFromOwnMemtable`, `SourceSelectionTest`, and in `ScrubTest`: `copiesNeitherOfTwoDifferentReplicasUntilFaultyNodeIsStopped`,
 `movesEntriesOfMajorityBeforeScrubHasFoundDivergentReplica`, `keepsCorrectReplicaThatWasDownDuringCopyOfDivergentOne`.
 
 **Cost.** A replica that copies a flush now sorts and reads what it replaces, and saves only the writing. Copies had saved 5% to 26% of the storage nodes' CPU time (`run-copies.md`); expect to lose most of that.
 Each snapshot copy and each savepoint reads the whole shard on two nodes, at twice `storage.repair-rate`, even if it copies only a few runs.
 In one run each with 40 MB in 1,024 shards on four busy cores, a savepoint took 6.1 s instead of 5.4 s on 0.2.0, and the repair of an empty node 7.5 s instead of 5.0 s. Large state was not measured.
+
+## Logs and restores
+
+**Logs.** A segment that changed in one node's memory got a valid checksum in its log record, and a repair copied it. Now the writer computes a checksum for each segment, and one for the checkpoints and the watermark of each request.
+Nodes store and forward them unchanged, and verify them before logging and at each read or replay. A copied outbox gets its checksum before its segment is verified, and a worker verifies it in a takeover.
+A mismatch is handled like a damaged record or a refusal. Records of earlier releases have no such checksum, and get one when they are read.
+
+**Restores.** One replica merges a restored shard, and the others copy the result. It now reads the inputs again, and compares them with the stored output. If they differ, the shard is copied and merged again.
+
+**Tests.** `WriterChecksumTest`, `PublisherTest.publishesNoOutboxThatChangedOnStorageNode` and `ShardImportTest.repeatsRestoreWhoseMergeHasWrittenWrongValueWithValidChecksum`.
+
+**Cost.** 5 bytes per segment in messages and logs, one CRC-32C pass on the worker and one on each replica, and two more reads of each restored shard. Not measured.
+
+## Open: reads
+
+A read or an export takes the first answer. An entry that has changed in one replica's memory has no checksum, so the job uses it until the scrub finds it, and what it writes in response reaches all replicas.
+`StateClientReadTest.failsToOutvoteReplicaWithWrongValues` is the expected failure.

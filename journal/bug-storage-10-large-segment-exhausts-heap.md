@@ -15,6 +15,8 @@ Found by a model's run of the fix of [storage-6](bug-storage-6-large-record-exha
 **Rejected.** Flushing a memtable between parts. The runs of the parent checkpoint would then hold entries of its child, which a pinned snapshot or a repair could expose after a restart.
 
 **Tests.** `SegmentPartTest`, `StateStoreContract.appliesPartsOfSegmentInOrderAndAllOrNone`, and `RandomSimulationTest.keepsPromisesWithStalledDisksAndSplitSegments` with parts of 60 or 300 bytes.
+With each step disabled in turn, `SegmentPartTest` failed for the chain and for the query. The worker's split and the store's memory bound got tests that fail without them:
+`EpochStagerTest.sendsSegmentAbovePartSizeInParts` and `LargeSegmentWriterTest.writesEachPartToDiskBeforeReadingNext`.
 On real processes with `-Xmx384m`, 17 entries of 15 MiB survived a restart of all nodes, and 250,000 entries of 1 kB were repaired from a log.
 
 **Cost.** Such a segment is not compressed on the network, and the store writes it twice. A dropped part is sent again with its successors. Not measured.

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -241,7 +242,12 @@ public final class StorageNode implements MessageHandler {
     }
 
     private void measureDiskUsage(StorageContext openContext) {
-        openContext.computeResult(openContext.getCopyLoop(), storeProvider::measureDiskUsage, usage -> {
+        Supplier<DiskUsage> task = () -> {
+            // Otherwise a failed flush would go unnoticed until the next segment, which a stalled job never commits.
+            openContext.getStore().checkRunning();
+            return storeProvider.measureDiskUsage();
+        };
+        openContext.computeResult(openContext.getCopyLoop(), task, usage -> {
             diskUsage = usage;
             openContext.schedule(DISK_USAGE_INTERVAL_NANOS, () -> measureDiskUsage(openContext));
         });

@@ -111,13 +111,8 @@ final class StorageProbe {
     void sendPart(String nodeName, CheckpointId checkpoint, CheckpointId parent, int partIndex, int partCount) {
         byte[] entries = createSegment(0, Map.of("key-" + partIndex, "value-" + checkpoint), "")
                 .entries();
-        var block = new SegmentBlock(
-                new int[] {0},
-                new int[] {entries.length},
-                entries,
-                List.of(new byte[0]),
-                partIndex,
-                partIndex + 1 < partCount);
+        var block =
+                SegmentBlock.wrapSegment(new Segment(0, entries, new byte[0], partIndex, partIndex + 1 < partCount));
         process.getTransport()
                 .sendMessage(
                         nodeName,

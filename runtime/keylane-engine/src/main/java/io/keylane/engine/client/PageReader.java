@@ -86,7 +86,8 @@ public final class PageReader {
         if (response instanceof StorageMessage.ScanResponse page) {
             handlePage(page.requestId(), page.status(), response);
         } else if (response instanceof StorageMessage.OutboxResponse page) {
-            handlePage(page.requestId(), page.status(), response);
+            boolean isIntact = page.outboxes().stream().allMatch(StorageMessage.Outbox::isIntact);
+            handlePage(page.requestId(), isIntact ? page.status() : StorageMessage.Status.UNAVAILABLE, response);
         }
     }
 

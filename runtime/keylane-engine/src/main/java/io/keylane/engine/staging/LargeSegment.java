@@ -4,7 +4,6 @@ import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /** A segment that is sent in parts. Each part is copied only when it is sent, and is not compressed. */
@@ -36,12 +35,7 @@ final class LargeSegment {
     SegmentBlock createPart(int partIndex) {
         byte[] entries = Arrays.copyOfRange(segment.entries(), offsets[partIndex], offsets[partIndex + 1]);
         boolean hasMoreParts = partIndex + 2 < offsets.length;
-        return new SegmentBlock(
-                new int[] {segment.shard()},
-                new int[] {entries.length},
-                entries,
-                List.of(hasMoreParts ? new byte[0] : segment.outbox()),
-                partIndex,
-                hasMoreParts);
+        byte[] outbox = hasMoreParts ? new byte[0] : segment.outbox();
+        return SegmentBlock.wrapSegment(new Segment(segment.shard(), entries, outbox, partIndex, hasMoreParts));
     }
 }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.testing.NetworkConditions;
@@ -54,6 +57,29 @@ class EpochStagerTest {
                 .map(StorageMessage.StageRequest::parent)
                 .startsWith(ClientFixture.PARENT, new CheckpointId(2, 11));
         assertThat(getStageRequests(3)).isEmpty();
+    }
+
+    @Test
+    void sendsSegmentAbovePartSizeInParts() {
+        fixture = new ClientFixture(1, ClientSettings.DEFAULT.withSegmentPartBytes(250));
+        ByteWriter entries = new ByteWriter();
+        for (int index = 0; index < 6; index++) {
+            Entries.writeKey(entries, new byte[] {(byte) index}, 0, 1);
+            Entries.writeCell(entries, new byte[100], 0, 100, State.NO_EXPIRY);
+        }
+        List<StorageMessage.Segment> segments = IntStream.range(0, ClientFixture.SHARD_COUNT)
+                .mapToObj(shard -> new StorageMessage.Segment(
+                        shard, shard == 0 ? entries.toByteArray() : new byte[0], new byte[0]))
+                .toList();
+
+        fixture.stager.stageEpoch(11, 0, segments, version -> {});
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        assertThat(getStageRequests(0))
+                .flatMap(StorageMessage.StageRequest::decodeSegments)
+                .filteredOn(segment -> segment.shard() == 0)
+                .hasSize(3)
+                .allMatch(part -> part.entries().length <= 250 && part.isIntact());
     }
 
     @Test

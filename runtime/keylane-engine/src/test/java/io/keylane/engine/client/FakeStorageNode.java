@@ -38,10 +38,14 @@ public final class FakeStorageNode implements MessageHandler {
     ToLongFunction<RandomGenerator> latency = REMOTE_LATENCY;
     Status status = Status.OK;
     boolean isStateOnDevice;
+    boolean returnsWrongValues;
     long readCount;
 
     /** If positive, reads are answered with this cell size, and a scan finds its first key. */
     int largeCellBytes;
+
+    /** This many further outboxes lose a bit after they have got their checksums. */
+    public int changedOutboxCount;
 
     private final List<FakeStorageNode> peers;
     private final RandomGenerator random;
@@ -103,6 +107,15 @@ public final class FakeStorageNode implements MessageHandler {
         }
     }
 
+    private StorageMessage.Outbox createOutbox(long epoch, byte[] bytes) {
+        var outbox = new StorageMessage.Outbox(epoch, bytes);
+        if (changedOutboxCount > 0) {
+            changedOutboxCount--;
+            bytes[bytes.length - 1] = (byte) (bytes[bytes.length - 1] ^ 1);
+        }
+        return outbox;
+    }
+
     /** Refuses, as a real node does, if it lacks one of the epochs that a peer holds. */
     private StorageMessage readOutboxes(StorageMessage.OutboxRequest request) {
         long throughEpoch = Math.min(request.through().epoch(), request.afterEpoch() + random.nextInt(1, 4));
@@ -112,7 +125,7 @@ public final class FakeStorageNode implements MessageHandler {
         boolean isLagging = peers.stream().anyMatch(peer -> findPage.apply(peer).size() > page.size());
         List<StorageMessage.Outbox> outboxes = page.entrySet().stream()
                 .filter(entry -> entry.getValue().length > 0)
-                .map(entry -> new StorageMessage.Outbox(entry.getKey(), entry.getValue()))
+                .map(entry -> createOutbox(entry.getKey(), entry.getValue().clone()))
                 .toList();
         return new StorageMessage.OutboxResponse(
                 request.client(), request.requestId(), isLagging ? Status.UNAVAILABLE : status, throughEpoch, outboxes);
@@ -172,6 +185,9 @@ public final class FakeStorageNode implements MessageHandler {
                         senderName,
                         new StorageMessage.ReadResponse(request.client(), Status.TOO_LARGE, result.toByteArray()));
                 continue;
+            }
+            if (returnsWrongValues) {
+                key[0] = (byte) (key[0] ^ 1);
             }
             if (status == Status.OK) {
                 Entries.writeCell(result, key, 0, key.length, State.NO_EXPIRY);

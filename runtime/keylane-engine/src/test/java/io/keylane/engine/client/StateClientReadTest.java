@@ -2,6 +2,7 @@ package io.keylane.engine.client;
 
 import static io.keylane.engine.client.FakeStorageNode.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.StorageMessage;
@@ -40,6 +41,17 @@ class StateClientReadTest {
     }
 
     private final ClientFixture fixture = new ClientFixture(1, ClientSettings.DEFAULT);
+
+    /** Expected to fail: a read takes the first answer, and a value has no checksum in a replica's memory. */
+    @Test
+    void failsToOutvoteReplicaWithWrongValues() {
+        fixture.nodes.get(0).returnsWrongValues = true;
+        fixture.issueReads(ClientFixture.SHARD_COUNT);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(fixture::waitForReads)
+                .withStackTraceContaining("16777216");
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})

@@ -146,6 +146,16 @@ class PublisherTest {
     }
 
     @Test
+    void publishesNoOutboxThatChangedOnStorageNode() {
+        addEpoch(startFirstAttempt().get(0), 0, 1, 2, 2);
+        storageNodes.forEach(storage -> storage.changedOutboxCount = 1);
+
+        startSingleWorker(2, new CheckpointId(1, 1));
+
+        assertThat(destination.getRecords(0)).isEqualTo(expectedRecords.get(0));
+    }
+
+    @Test
     void publishesNothingIfLaterAttemptOwnsTheStream() {
         addEpoch(startFirstAttempt().get(0), 0, 1, 2, 2);
         Publisher successor = startSingleWorker(3, new CheckpointId(1, 1));

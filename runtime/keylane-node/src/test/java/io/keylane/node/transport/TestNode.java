@@ -52,7 +52,7 @@ final class TestNode implements MessageHandler, AutoCloseable {
     static Message createBulkMessage(byte[] entries) {
         CheckpointId checkpoint = new CheckpointId(1, 1);
         List<SegmentBlock> blocks =
-                List.of(new SegmentBlock(new int[1], new int[] {entries.length}, entries, List.of(new byte[0])));
+                List.of(SegmentBlock.wrapSegment(new StorageMessage.Segment(0, entries, new byte[0])));
         return new StorageMessage.StageRequest(
                 new StorageMessage.Client(1, 1, 0), 1, checkpoint, checkpoint, 0, blocks);
     }

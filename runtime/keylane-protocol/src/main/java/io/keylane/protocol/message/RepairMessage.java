@@ -32,8 +32,30 @@ public sealed interface RepairMessage extends Message {
         public static final JobProgress NONE = new JobProgress(List.of(), 0);
     }
 
-    /** The segments of several shards at one checkpoint. */
-    record SegmentBatch(CheckpointId checkpoint, CheckpointId parent, long watermark, List<Segment> segments) {}
+    /** The segments of several shards at one checkpoint. {@code positionChecksum} is that of their stage request. */
+    record SegmentBatch(
+            CheckpointId checkpoint,
+            CheckpointId parent,
+            long watermark,
+            List<Segment> segments,
+            int positionChecksum) {
+        public SegmentBatch(CheckpointId checkpoint, CheckpointId parent, long watermark, List<Segment> segments) {
+            this(
+                    checkpoint,
+                    parent,
+                    watermark,
+                    segments,
+                    PayloadChecksums.computeForPosition(checkpoint, parent, watermark));
+        }
+
+        public SegmentBatch withSegments(List<Segment> newSegments) {
+            return new SegmentBatch(checkpoint, parent, watermark, newSegments, positionChecksum);
+        }
+
+        public boolean isPositionIntact() {
+            return positionChecksum == PayloadChecksums.computeForPosition(checkpoint, parent, watermark);
+        }
+    }
 
     /** The requester has {@code shard} committed through {@code committedEpoch}, and staged through {@code tip}. */
     record ShardTip(

@@ -16,18 +16,33 @@ import java.util.function.IntPredicate;
  * @param entries the concatenated entries, compressed if that makes them shorter than the sum of {@code entryLengths}
  * @param outboxes one per shard; they are compressed already
  * @param partIndex as in {@link Segment}; a block with a part has one shard
+ * @param checksums one per shard, as in {@link Segment}
  */
 public record SegmentBlock(
-        int[] shards, int[] entryLengths, byte[] entries, List<byte[]> outboxes, int partIndex, boolean hasMoreParts) {
+        int[] shards,
+        int[] entryLengths,
+        byte[] entries,
+        List<byte[]> outboxes,
+        int partIndex,
+        boolean hasMoreParts,
+        int[] checksums) {
     private static final int MIN_COMPRESSED_BYTES = 256;
 
     /** Compression needs up to two more copies of a block on the heap. */
     private static final int MAX_COMPRESSED_BYTES = 32 << 20;
 
-    private static final int SEGMENT_OVERHEAD_BYTES = 6;
+    private static final int SEGMENT_OVERHEAD_BYTES = 11;
 
-    public SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, List<byte[]> outboxes) {
-        this(shards, entryLengths, entries, outboxes, 0, false);
+    /** Returns the uncompressed block of one segment, or of one part. */
+    public static SegmentBlock wrapSegment(Segment segment) {
+        return new SegmentBlock(
+                new int[] {segment.shard()},
+                new int[] {segment.entries().length},
+                segment.entries(),
+                List.of(segment.outbox()),
+                segment.partIndex(),
+                segment.hasMoreParts(),
+                new int[] {segment.checksum()});
     }
 
     /** The entries of all {@code segments} together must not exceed {@link Segment#MAX_ENTRIES_BYTES}. */
@@ -37,7 +52,7 @@ public record SegmentBlock(
                 ? block.entries
                 : Compression.compressBytes(new byte[0], block.entries);
         return frame.length < block.entries.length
-                ? new SegmentBlock(block.shards, block.entryLengths, frame, block.outboxes)
+                ? new SegmentBlock(block.shards, block.entryLengths, frame, block.outboxes, 0, false, block.checksums)
                 : block;
     }
 
@@ -45,13 +60,15 @@ public record SegmentBlock(
     public static SegmentBlock concatenateSegments(List<Segment> segments) {
         int[] shards = new int[segments.size()];
         int[] entryLengths = new int[segments.size()];
+        int[] checksums = new int[segments.size()];
         List<byte[]> outboxes = new ArrayList<>(segments.size());
         for (Segment segment : segments) {
             shards[outboxes.size()] = segment.shard();
             entryLengths[outboxes.size()] = segment.entries().length;
+            checksums[outboxes.size()] = segment.checksum();
             outboxes.add(segment.outbox());
         }
-        return new SegmentBlock(shards, entryLengths, concatenateEntries(segments), outboxes);
+        return new SegmentBlock(shards, entryLengths, concatenateEntries(segments), outboxes, 0, false, checksums);
     }
 
     /** If only one of {@code segments} has entries, the result is its array. */
@@ -73,9 +90,11 @@ public record SegmentBlock(
     /** Throws {@link MalformedBytesException} unless {@link #encodeSegments} could have created this block. */
     public List<Segment> decodeSegments() {
         long entryBytes = countEntryBytes();
-        if (entryLengths.length != shards.length || outboxes.size() != shards.length) {
-            throw new MalformedBytesException("A block of %d shards has %d lengths and %d outboxes"
-                    .formatted(shards.length, entryLengths.length, outboxes.size()));
+        if (entryLengths.length != shards.length
+                || outboxes.size() != shards.length
+                || checksums.length != shards.length) {
+            throw new MalformedBytesException("A block of %d shards has %d lengths, %d outboxes and %d checksums"
+                    .formatted(shards.length, entryLengths.length, outboxes.size(), checksums.length));
         } else if (entryBytes > Segment.MAX_ENTRIES_BYTES) {
             throw new MalformedBytesException("entryBytes=%d of shard=%d must not exceed %d"
                     .formatted(entryBytes, shards[0], Segment.MAX_ENTRIES_BYTES));
@@ -89,7 +108,8 @@ public record SegmentBlock(
                     reader.readBytes(entryLengths[index]),
                     outboxes.get(index),
                     partIndex,
-                    hasMoreParts));
+                    hasMoreParts,
+                    checksums[index]));
         }
         return segments;
     }

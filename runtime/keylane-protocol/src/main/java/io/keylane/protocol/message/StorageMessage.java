@@ -30,13 +30,28 @@ public sealed interface StorageMessage extends Message {
      * @param outbox the task's output of the epoch if this is its lowest shard, otherwise empty; opaque to storage
      * @param partIndex a large segment is split between entries into parts, so that no node holds all of it in memory.
      *     Each part is alone in its request and log record, and only the last one has the outbox.
+     * @param checksum the writer's, of all other components; a copy must keep it
      */
-    record Segment(int shard, byte[] entries, byte[] outbox, int partIndex, boolean hasMoreParts) {
+    record Segment(int shard, byte[] entries, byte[] outbox, int partIndex, boolean hasMoreParts, int checksum) {
         /** The longest {@code entries} that a store can apply. A longer one must never be committed. */
         public static final int MAX_ENTRIES_BYTES = 256 << 20;
 
         public Segment(int shard, byte[] entries, byte[] outbox) {
             this(shard, entries, outbox, 0, false);
+        }
+
+        public Segment(int shard, byte[] entries, byte[] outbox, int partIndex, boolean hasMoreParts) {
+            this(
+                    shard,
+                    entries,
+                    outbox,
+                    partIndex,
+                    hasMoreParts,
+                    PayloadChecksums.computeForSegment(shard, entries, outbox, partIndex, hasMoreParts));
+        }
+
+        public boolean isIntact() {
+            return checksum == PayloadChecksums.computeForSegment(shard, entries, outbox, partIndex, hasMoreParts);
         }
 
         public boolean isPart() {
@@ -60,6 +75,7 @@ public sealed interface StorageMessage extends Message {
      *
      * @param parent the previous epoch of the attempt, or the attempt's parent, which is committed
      * @param watermark the lowest of the worker's tasks; a shard's watermark is the maximum over its applied segments
+     * @param positionChecksum the writer's, of {@code checkpoint}, {@code parent} and {@code watermark}
      */
     record StageRequest(
             Client client,
@@ -67,8 +83,26 @@ public sealed interface StorageMessage extends Message {
             CheckpointId checkpoint,
             CheckpointId parent,
             long watermark,
-            List<SegmentBlock> blocks)
+            List<SegmentBlock> blocks,
+            int positionChecksum)
             implements StorageMessage {
+        public StageRequest(
+                Client client,
+                long requestId,
+                CheckpointId checkpoint,
+                CheckpointId parent,
+                long watermark,
+                List<SegmentBlock> blocks) {
+            this(
+                    client,
+                    requestId,
+                    checkpoint,
+                    parent,
+                    watermark,
+                    blocks,
+                    PayloadChecksums.computeForPosition(checkpoint, parent, watermark));
+        }
+
         public List<Segment> decodeSegments() {
             return blocks.stream()
                     .flatMap(block -> block.decodeSegments().stream())
@@ -195,7 +229,16 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
-    record Outbox(long epoch, byte[] bytes) {}
+    /** A copy must keep {@code checksum}, which covers the other components. */
+    record Outbox(long epoch, byte[] bytes, int checksum) {
+        public Outbox(long epoch, byte[] bytes) {
+            this(epoch, bytes, PayloadChecksums.computeForOutbox(epoch, bytes));
+        }
+
+        public boolean isIntact() {
+            return checksum == PayloadChecksums.computeForOutbox(epoch, bytes);
+        }
+    }
 
     /**
      * All non-empty outboxes in the requested epochs up to {@code throughEpoch}, in order. A replica that cannot prove

@@ -24,8 +24,8 @@ import java.util.zip.CRC32C;
  * payload: format version, record type (1 byte each), fields (variable-width numbers), padding
  * </pre>
  *
- * A record with a part of a segment has version 2, and ends with the part's index and whether more follow. All others have
- * version 1.
+ * Version 2 has the writer's checksum after each segment, each outbox and the position of a batch, and a part index for each
+ * segment. The content of version 1 gets its checksums when it is read.
  *
  * <p>The header's checksum also covers the file name and the record's offset. So recovery can search for the next record
  * after a damaged one, and misplaced or stale disk blocks are never taken for records.
@@ -33,8 +33,8 @@ import java.util.zip.CRC32C;
 final class LogCodec {
     static final int HEADER_BYTES = 12;
 
-    private static final int FORMAT_VERSION = 1;
-    private static final int PART_FORMAT_VERSION = 2;
+    private static final int FIRST_FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int SEGMENTS_TYPE = 1;
     private static final int JOB_STATE_TYPE = 2;
     private static final int OUTBOXES_TYPE = 3;
@@ -45,13 +45,8 @@ final class LogCodec {
     static int writeRecord(ByteWriter writer, LogRecord record, String fileName, long fileOffset, int alignment) {
         int start = writer.getSize();
         writer.writeBytes(new byte[HEADER_BYTES]);
-        Segment part = record instanceof LogRecord.Segments segments ? segments.findPart() : null;
-        writer.writeByte(part == null ? FORMAT_VERSION : PART_FORMAT_VERSION);
+        writer.writeByte(FORMAT_VERSION);
         writeFields(writer, record);
-        if (part != null) {
-            writer.writeVarLong(part.partIndex());
-            writer.writeByte(part.hasMoreParts() ? 1 : 0);
-        }
         writer.writeBytes(new byte[Math.floorMod(-(fileOffset + writer.getSize() - start), alignment)]);
         int payloadLength = writer.getSize() - start - HEADER_BYTES;
         int payloadChecksum = computeChecksum(writer.getArray(), start + HEADER_BYTES, payloadLength);
@@ -81,24 +76,19 @@ final class LogCodec {
     static LogRecord readRecord(byte[] bytes, int start, int length) {
         ByteReader reader = new ByteReader(bytes, start + HEADER_BYTES, length - HEADER_BYTES);
         int version = reader.readByte();
-        if (version != FORMAT_VERSION && version != PART_FORMAT_VERSION) {
+        if (version != FIRST_FORMAT_VERSION && version != FORMAT_VERSION) {
             throw new MalformedBytesException("Cannot read a log record with formatVersion=%d: expected %d or %d"
-                    .formatted(version, FORMAT_VERSION, PART_FORMAT_VERSION));
+                    .formatted(version, FIRST_FORMAT_VERSION, FORMAT_VERSION));
         }
         int type = reader.readByte();
         return switch (type) {
-            case SEGMENTS_TYPE ->
-                new LogRecord.Segments(new SegmentBatch(
-                        readCheckpoint(reader),
-                        readCheckpoint(reader),
-                        reader.readSignedVarLong(),
-                        readList(reader, () -> readSegment(reader, version == PART_FORMAT_VERSION))));
+            case SEGMENTS_TYPE -> new LogRecord.Segments(readBatch(reader, version));
             case JOB_STATE_TYPE ->
                 new LogRecord.JobState(
                         reader.readVarInt(),
                         reader.readVarInt(),
                         new JobProgress(readList(reader, () -> readCheckpoint(reader)), reader.readVarLong()));
-            case OUTBOXES_TYPE -> new LogRecord.Outboxes(readList(reader, () -> readRange(reader)));
+            case OUTBOXES_TYPE -> new LogRecord.Outboxes(readList(reader, () -> readRange(reader, version)));
             default -> throw new MalformedBytesException("Cannot read a log record of unknown type=" + type);
         };
     }
@@ -111,6 +101,7 @@ final class LogCodec {
             writeCheckpoint(writer, batch.parent());
             writer.writeSignedVarLong(batch.watermark());
             writeList(writer, batch.segments(), segment -> writeSegment(writer, segment));
+            writer.writeInt(batch.positionChecksum());
         } else if (record instanceof LogRecord.JobState state) {
             writer.writeByte(JOB_STATE_TYPE);
             writer.writeVarLong(state.highestAttempt());
@@ -127,15 +118,35 @@ final class LogCodec {
         writer.writeVarLong(segment.shard());
         writer.writeSizedBytes(segment.entries(), 0, segment.entries().length);
         writer.writeSizedBytes(segment.outbox(), 0, segment.outbox().length);
+        writer.writeVarLong(2L * segment.partIndex() + (segment.hasMoreParts() ? 1 : 0));
+        writer.writeInt(segment.checksum());
     }
 
-    private static Segment readSegment(ByteReader reader, boolean isPart) {
-        return new Segment(
-                reader.readVarInt(),
-                reader.readSizedBytes(),
-                reader.readSizedBytes(),
-                isPart ? reader.readVarInt() : 0,
-                isPart && reader.readByte() != 0);
+    private static SegmentBatch readBatch(ByteReader reader, int version) {
+        CheckpointId checkpoint = readCheckpoint(reader);
+        CheckpointId parent = readCheckpoint(reader);
+        long watermark = reader.readSignedVarLong();
+        List<Segment> segments = readList(reader, () -> readSegment(reader, version));
+        return version == FIRST_FORMAT_VERSION
+                ? new SegmentBatch(checkpoint, parent, watermark, segments)
+                : new SegmentBatch(checkpoint, parent, watermark, segments, reader.readInt());
+    }
+
+    private static Segment readSegment(ByteReader reader, int version) {
+        int shard = reader.readVarInt();
+        byte[] entries = reader.readSizedBytes();
+        byte[] outbox = reader.readSizedBytes();
+        if (version == FIRST_FORMAT_VERSION) {
+            return new Segment(shard, entries, outbox);
+        }
+        long partField = reader.readVarLong();
+        return new Segment(shard, entries, outbox, (int) (partField / 2), partField % 2 != 0, reader.readInt());
+    }
+
+    private static Outbox readOutbox(ByteReader reader, int version) {
+        long epoch = reader.readVarLong();
+        byte[] bytes = reader.readSizedBytes();
+        return version == FIRST_FORMAT_VERSION ? new Outbox(epoch, bytes) : new Outbox(epoch, bytes, reader.readInt());
     }
 
     private static void writeRange(ByteWriter writer, OutboxRange range) {
@@ -146,16 +157,17 @@ final class LogCodec {
         writeList(writer, range.outboxes(), outbox -> {
             writer.writeVarLong(outbox.epoch());
             writer.writeSizedBytes(outbox.bytes(), 0, outbox.bytes().length);
+            writer.writeInt(outbox.checksum());
         });
     }
 
-    private static OutboxRange readRange(ByteReader reader) {
+    private static OutboxRange readRange(ByteReader reader, int version) {
         return new OutboxRange(
                 reader.readVarInt(),
                 readCheckpoint(reader),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                readList(reader, () -> new Outbox(reader.readVarLong(), reader.readSizedBytes())));
+                readList(reader, () -> readOutbox(reader, version)));
     }
 
     private static void writeCheckpoint(ByteWriter writer, CheckpointId checkpoint) {

@@ -75,6 +75,11 @@ public final class LogFile {
         return entries;
     }
 
+    /** Returns whether all records precede {@code sequenceNumber}. */
+    public boolean endsBefore(long sequenceNumber) {
+        return entries.isEmpty() || entries.get(entries.size() - 1).getSequenceNumber() < sequenceNumber;
+    }
+
     /** Returns null if the file has no segment. */
     public @Nullable CheckpointId getMinCheckpoint() {
         return minCheckpoint;

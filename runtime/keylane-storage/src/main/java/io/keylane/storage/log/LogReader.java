@@ -53,7 +53,12 @@ public final class LogReader {
                     .orElse(null);
         }
         Segment segment = readSegment(entry, shard);
-        return segment == null ? null : new Outbox(epoch, segment.outbox());
+        if (segment == null) {
+            return null;
+        }
+        // The outbox gets its checksum first, so that no byte is ever without one.
+        Outbox outbox = new Outbox(epoch, segment.outbox());
+        return segment.isIntact() ? outbox : null;
     }
 
     private @Nullable LogRecord readRecord(LogEntry entry) {
@@ -65,7 +70,11 @@ public final class LogReader {
                 if (LogCodec.findRecordLength(bytes, 0, entry.getFileName(), entry.getOffset()) != bytes.length) {
                     throw new IOException("Checksum mismatch");
                 }
-                cachedRecord = LogCodec.readRecord(bytes, 0, bytes.length);
+                LogRecord record = LogCodec.readRecord(bytes, 0, bytes.length);
+                if (!record.isIntact()) {
+                    throw new IOException("The content had changed before it was logged");
+                }
+                cachedRecord = record;
             } catch (IOException exception) {
                 context.getMetrics().corruptions.increment();
                 LOGGER.warn(

@@ -16,6 +16,9 @@ public sealed interface LogRecord {
     /** Returns the size that counts against the budgets. */
     long getWeightBytes();
 
+    /** Returns whether the content has the checksums that its writer computed. */
+    boolean isIntact();
+
     /** Segments that extended the chains of their shards. */
     record Segments(SegmentBatch batch) implements LogRecord {
         /** Returns the record's only segment if that is a part of a larger one. */
@@ -23,6 +26,11 @@ public sealed interface LogRecord {
             return batch.segments().size() == 1 && batch.segments().get(0).isPart()
                     ? batch.segments().get(0)
                     : null;
+        }
+
+        @Override
+        public boolean isIntact() {
+            return batch.isPositionIntact() && batch.segments().stream().allMatch(Segment::isIntact);
         }
 
         @Override
@@ -38,6 +46,11 @@ public sealed interface LogRecord {
     /** What the node knew about the job. It starts each file, and precedes the segments that depend on it. */
     record JobState(int highestAttempt, int placementVersion, JobProgress progress) implements LogRecord {
         @Override
+        public boolean isIntact() {
+            return true;
+        }
+
+        @Override
         public long getWeightBytes() {
             return SEGMENT_OVERHEAD_BYTES;
         }
@@ -45,6 +58,11 @@ public sealed interface LogRecord {
 
     /** Outboxes that were copied from a peer without their segments. */
     record Outboxes(List<OutboxRange> ranges) implements LogRecord {
+        @Override
+        public boolean isIntact() {
+            return ranges.stream().flatMap(range -> range.outboxes().stream()).allMatch(Outbox::isIntact);
+        }
+
         @Override
         public long getWeightBytes() {
             long weightBytes = 0;

@@ -115,7 +115,11 @@ public final class LogRecovery {
                 reportCorruption(name, intactEnd, offset);
             }
             LogRecord record = LogCodec.readRecord(bytes, offset, length);
-            recordHandler.accept(log.addRecoveredRecord(record, offset, length), record);
+            if (record.isIntact()) {
+                recordHandler.accept(log.addRecoveredRecord(record, offset, length), record);
+            } else {
+                reportCorruption(name, offset, offset + length);
+            }
             offset += length;
             intactEnd = offset;
         }

@@ -128,9 +128,13 @@ public final class SegmentLog {
                         >= STALL_LAG_FACTOR * context.getSettings().repair().lagNanos();
     }
 
-    /** Returns whether the oldest file is followed by a durable record, and so by a later copy of the job's state. */
-    public boolean hasDeletableFile() {
-        return files.stream().skip(1).anyMatch(this::hasDurableRecord);
+    /** Returns the files that are followed by a durable record, and so by a later copy of the job's state. */
+    public List<LogFile> listDeletableFiles() {
+        int count = files.size() - 1;
+        while (count > 0 && !hasDurableRecord(files.get(count))) {
+            count--;
+        }
+        return List.copyOf(files.subList(0, Math.max(0, count)));
     }
 
     public boolean hasDurableRecord(LogFile file) {
@@ -143,7 +147,7 @@ public final class SegmentLog {
         return files.isEmpty() ? 0 : getLastFile().getNumber();
     }
 
-    /** Requires {@link #hasDeletableFile}, or a log that is durable and gets no further record. */
+    /** Requires a log that is durable and gets no further record. */
     public void deleteOldestFile() {
         deleteFile(files.get(0));
     }

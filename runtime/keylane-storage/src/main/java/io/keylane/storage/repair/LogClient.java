@@ -9,6 +9,7 @@ import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentResponse;
 import io.keylane.protocol.message.RepairMessage.ShardTip;
+import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
@@ -266,7 +267,9 @@ final class LogClient {
         List<OutboxRange> ranges = new ArrayList<>();
         for (OutboxRange range : response.ranges()) {
             ShardReplica shard = job.findShard(range.shard());
-            if (shard != null && shard.getHistory().isAdjacent(range)) {
+            if (shard != null
+                    && shard.getHistory().isAdjacent(range)
+                    && job.verifyContent(range.outboxes().stream().allMatch(Outbox::isIntact))) {
                 ranges.add(range);
                 advancedShards.set(range.shard());
                 long byteCount = range.outboxes().stream()

@@ -202,13 +202,9 @@ final class LogServer {
             if (batch == null) {
                 break;
             }
-            batches.add(new SegmentBatch(
-                    batch.checkpoint(),
-                    batch.parent(),
-                    batch.watermark(),
-                    batch.segments().stream()
-                            .filter(segment -> selection.shards.get(segment.shard()))
-                            .toList()));
+            batches.add(batch.withSegments(batch.segments().stream()
+                    .filter(segment -> selection.shards.get(segment.shard()))
+                    .toList()));
         }
         return batches;
     }

@@ -69,7 +69,9 @@ public final class JobRecovery {
             ShardReplica shard = job.getOrCreateShard(segment.shard());
             if (batch.checkpoint().isAfter(shard.applied)) {
                 job.extendChain(segment, batch.parent(), position, entry, false);
-            } else {
+            } else if (!shard.getTip().isAfter(shard.applied)) {
+                // Once the chain has passed the store, such a record is a repair's duplicate, and must not rewind the
+                // history.
                 List<LogEntry> earlierParts = shard.addRecord(entry, batch.parent());
                 if (earlierParts != null) {
                     shard.getHistory()

@@ -155,22 +155,25 @@ public final class JobReplica {
         }
     }
 
-    /** Logs those segments of {@code batch} that continue the chain of an owned shard, and returns them. */
+    /** Logs those intact segments of {@code batch} that continue the chain of an owned shard, and returns them. */
     public List<Segment> appendSegments(SegmentBatch batch) {
+        if (!verifyContent(batch.isPositionIntact())) {
+            return List.of();
+        }
         learnLineage(batch.checkpoint(), batch.parent());
         List<Segment> segments = new ArrayList<>(batch.segments().size());
         for (Segment segment : batch.segments()) {
             ShardReplica shard = findShard(segment.shard());
             if (shard != null
                     && shard.isOwned()
-                    && shard.isContinuedBy(batch.checkpoint(), batch.parent(), segment.partIndex())) {
+                    && shard.isContinuedBy(batch.checkpoint(), batch.parent(), segment.partIndex())
+                    && verifyContent(segment.isIntact())) {
                 segments.add(segment);
             }
         }
         if (!segments.isEmpty()) {
             logState();
-            LogEntry entry = log.appendRecord(new LogRecord.Segments(
-                    new SegmentBatch(batch.checkpoint(), batch.parent(), batch.watermark(), segments)));
+            LogEntry entry = log.appendRecord(new LogRecord.Segments(batch.withSegments(segments)));
             ShardPosition position = new ShardPosition(batch.checkpoint(), batch.watermark());
             for (Segment segment : segments) {
                 extendChain(segment, batch.parent(), position, entry, true);
@@ -178,6 +181,15 @@ public final class JobReplica {
             log.runWhenDurable(applier::applySegments);
         }
         return segments;
+    }
+
+    /** Returns {@code isIntact}, and reports received content that is not. The gap then causes another transfer. */
+    public boolean verifyContent(boolean isIntact) {
+        if (!isIntact) {
+            context.getMetrics().corruptions.increment();
+            LOGGER.warn("Refused a segment or outbox of job {} that does not have its writer's checksum", jobId);
+        }
+        return isIntact;
     }
 
     /** Stages a logged segment if it continues its shard's chain. */
@@ -189,6 +201,9 @@ public final class JobReplica {
         if (earlierParts == null) {
             return;
         }
+        shard.firstChainSequenceNumber = Math.min(
+                shard.firstChainSequenceNumber,
+                (earlierParts.isEmpty() ? entry : earlierParts.get(0)).getSequenceNumber());
         if (!parent.equals(shard.getTip())) {
             discardSegments(shard.staged);
         }
@@ -252,6 +267,10 @@ public final class JobReplica {
         }
         shard.durable = checkpoint;
         shard.getHistory().resetUnlessContained(shard.committed);
+        if (!shard.getHistory().getTip().equals(shard.getTip())) {
+            // The history has forgotten their outboxes.
+            discardSegments(shard.staged);
+        }
         commitStagedSegments(shard);
     }
 

@@ -6,11 +6,10 @@ import io.keylane.storage.log.SegmentLog;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.runtime.StorageSettings;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
- * Deletes the oldest files of one job's log. A file is needed until the store has flushed its segments and its output
+ * Deletes the files of one job's log, oldest first. A file is needed until the store has flushed its segments and its output
  * is published. Beyond that, files are kept for peers, up to {@code retainedBytes}. A file of
  * aborted segments is deleted at once, wherever it is.
  *
@@ -151,10 +150,9 @@ public final class LogTrimmer {
         }
         long unflushedWeightBytes = job.getShards().stream()
                 .filter(shard -> shard.state == ShardReplica.State.LIVE && shard.committed.isAfter(shard.durable))
-                .map(ShardReplica::getDurable)
-                .min(Comparator.naturalOrder())
-                .map(this::getBytesAfter)
-                .orElse(0L);
+                .mapToLong(this::getUnflushedBytes)
+                .max()
+                .orElse(0);
         double unflushedBytes = (double) unflushedWeightBytes * (log.getDiskBytes() + 1.0) / (getWeightBytes() + 1.0);
         return unflushedWeightBytes == 0 || unflushedBytes <= maxBytes;
     }
@@ -176,6 +174,8 @@ public final class LogTrimmer {
     }
 
     private List<CheckpointId> readDurablePositions(List<ShardReplica> shards) {
+        // A store that has stopped would never flush what this poll discards.
+        context.getStore().checkRunning();
         return shards.stream()
                 .map(shard -> context.getStore()
                         .getDurablePosition(shard.getStoreShard())
@@ -188,7 +188,7 @@ public final class LogTrimmer {
                 Math.max(MIN_IMPORT_BYTES, IMPORT_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes()));
         for (ShardReplica shard : job.getShards()) {
             if (shard.state == ShardReplica.State.IMPORTING
-                    && (isDiskFull() || getBytesAfter(shard.durable) > Math.min(maxBytes, freeWeightBytes))) {
+                    && (isDiskFull() || getUnflushedBytes(shard) > Math.min(maxBytes, freeWeightBytes))) {
                 job.suspendLogging(shard);
             }
         }
@@ -203,7 +203,7 @@ public final class LogTrimmer {
         }
         if (job.isSuperseded(shard)
                 || !shard.getTip().isAfter(shard.durable)
-                || !file.getMaxCheckpoint().isAfter(shard.durable)) {
+                || !mayHaveUnflushedSegment(shard, file)) {
             return false;
         }
         // If a restart precedes the flush, the shard copies the runs of these segments from a peer.
@@ -212,23 +212,32 @@ public final class LogTrimmer {
                 || file.getMaxEpoch() > shard.peerDurableEpoch;
     }
 
-    /** The published epoch need not be in the log: the coordinators have committed it, and repeat it after a restart. */
+    private static boolean mayHaveUnflushedSegment(ShardReplica shard, LogFile file) {
+        return file.getMaxCheckpoint().isAfter(shard.durable) && !file.endsBefore(shard.firstChainSequenceNumber);
+    }
+
+    /**
+     * A needed file does not hold later ones, because a repair appends older epochs behind the records beyond its gap.
+     * The published epoch need not be in the log: the coordinators have committed it, and repeat it after a restart.
+     */
     private void deleteFiles() {
-        List<LogFile> files = log.getFiles();
-        while (log.hasDeletableFile()) {
-            LogFile file = files.get(0);
-            long remainingBytes = getWeightBytes() - file.getWeightBytes();
-            boolean isKeptForPeers = remainingBytes < getRetainedBytes();
-            if (job.getShards().stream().anyMatch(shard -> needsFile(shard, file))
-                    || (file.hasUnreadableBytes() && !isDiskFull() && !areShardsServing())
-                    || file.getMaxEpoch() > job.getProgress().getPublishedEpoch()
-                    || (isKeptForPeers && !isPurging())) {
+        long weightBytes = getWeightBytes();
+        for (LogFile file : log.listDeletableFiles()) {
+            if (file.hasUnreadableBytes() && !isDiskFull() && !areShardsServing()) {
+                return;
+            }
+            if (file.getMaxEpoch() > job.getProgress().getPublishedEpoch()
+                    || job.getShards().stream().anyMatch(shard -> needsFile(shard, file))) {
+                continue;
+            }
+            if (weightBytes - file.getWeightBytes() < getRetainedBytes() && file.getNumber() > lastPurgedFileNumber) {
                 return;
             }
             job.getShards().forEach(shard -> shard.getHistory().discardThrough(file.getMaxEpoch()));
+            weightBytes -= file.getWeightBytes();
             deletedBytes += file.getWeightBytes();
             job.discardIncompleteSegments(file);
-            log.deleteOldestFile();
+            log.deleteFile(file);
         }
     }
 
@@ -288,7 +297,7 @@ public final class LogTrimmer {
                     && (shard.isOwned() || !isDiskFull())
                     && (isPurging()
                             || hasDiscardedSegments(shard)
-                            || getBytesAfter(shard.durable) >= getFlushBytes(shard.getIndex()))) {
+                            || getUnflushedBytes(shard) >= getFlushBytes(shard.getIndex()))) {
                 storeShards.add(shard.getStoreShard());
             }
         }
@@ -309,11 +318,11 @@ public final class LogTrimmer {
         return maxBytes / 4 * 3 + maxBytes / 4 * (shardIndex % FLUSH_LIMIT_COUNT) / FLUSH_LIMIT_COUNT;
     }
 
-    /** Returns the size of the files from the first that has a segment after {@code checkpoint} on. */
-    private long getBytesAfter(CheckpointId checkpoint) {
+    /** Returns the weight of the files from the first that {@code shard} must flush on. */
+    private long getUnflushedBytes(ShardReplica shard) {
         long byteCount = 0;
         for (LogFile file : log.getFiles()) {
-            byteCount += byteCount > 0 || file.getMaxCheckpoint().isAfter(checkpoint) ? file.getWeightBytes() : 0;
+            byteCount += byteCount > 0 || mayHaveUnflushedSegment(shard, file) ? file.getWeightBytes() : 0;
         }
         return byteCount;
     }

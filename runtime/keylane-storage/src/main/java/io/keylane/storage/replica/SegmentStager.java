@@ -48,8 +48,7 @@ public final class SegmentStager {
         }
 
         PendingRequest withSegments(List<Segment> segments) {
-            SegmentBatch newBatch = new SegmentBatch(batch.checkpoint(), batch.parent(), batch.watermark(), segments);
-            return new PendingRequest(senderName, client, requestId, arrivalNanos, newBatch);
+            return new PendingRequest(senderName, client, requestId, arrivalNanos, batch.withSegments(segments));
         }
     }
 
@@ -73,7 +72,8 @@ public final class SegmentStager {
     public void handleRequest(String senderName, StageRequest request) {
         List<Segment> segments = request.decodeSegments();
         long entryCount = validateRequest(request, segments);
-        SegmentBatch batch = new SegmentBatch(request.checkpoint(), request.parent(), request.watermark(), segments);
+        SegmentBatch batch = new SegmentBatch(
+                request.checkpoint(), request.parent(), request.watermark(), segments, request.positionChecksum());
         PendingRequest pending =
                 new PendingRequest(senderName, request.client(), request.requestId(), context.getNanos(), batch);
         if (stageSegments(pending, job.isOverloaded())) {

@@ -45,6 +45,9 @@ public final class ShardReplica {
     @Nullable
     IncompleteSegment incompleteSegment;
 
+    /** The first log record that the chain has accepted since the log was opened. Earlier ones are flushed, or beyond a gap. */
+    long firstChainSequenceNumber = Long.MAX_VALUE;
+
     /** Set for an import whose segments would hold too much of the log. */
     boolean isLoggingSuspended;
 
