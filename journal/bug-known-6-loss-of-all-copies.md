@@ -10,7 +10,16 @@
 
 In each case the job stops and names the cause, instead of computing on what is left.
 
-**Considered and not built.** The third limit could move: a leader could announce a commit only once a storage node has synced its backup. It would then take three lost disks, instead of two lost disks and three crashes
-within the time of one sync. That would not raise the number of disks that the cluster survives, which the first case keeps at one. It would add a sync to each checkpoint, and stop the job whenever the leader alone is cut off from the storage nodes.
+**The third limit was narrowed.** A commit counted as soon as two coordinators had it, so a power loss that destroyed their disks before any backup was synced lost a confirmed checkpoint.
+The leader now applies a committed checkpoint, attempt or placement only once one of the three holders has acknowledged its sync. Directives and admin responses come from the applied state, so this one queue delays them all. A snapshot includes the queue, and a follower has none.
 
-**Test.** `CoordinatorLossScenarioTest.failsToContinueAfterLossOfBothCopiesOfCommitWithoutBackup` is expected to fail. `DiagnosisScenarioTest.reportsLostStateOnlyOnceAllReplicasAreWiped` shows the stop after lost replicas.
+**What remains.** The queue also holds the commands of other jobs and the operator's, such as the deletion of a job whose holders are gone. So the wait ends after 3 s, and is omitted until a holder answers again. A loss now takes that outage of all three holders and two lost disks within it.
+A new leader announces the commits of earlier terms before it has renewed their backups, which leaves one sync after each election.
+
+**Failed attempt.** With a wait for each commit, a cut between all coordinators and all storage nodes left one checkpoint per timeout, and `DiagnosisScenarioTest.namesCutOfAllCoordinatorsWhileOutputFlows` failed. Those waits protected nothing.
+
+**Rejected.** Writing the backup before the Raft commit: it could then hold a checkpoint that a later attempt has abandoned.
+
+**Cost.** Each checkpoint and each new attempt waits for the fastest of three further syncs, and the leader gets three more messages; the latency was not measured. An outage of all three holders delays the leader's commands once, by 3 s.
+
+**Tests.** `CoordinatorLossScenarioTest.continuesAfterLossOfBothCopiesOfCommitWithoutBackup`; `failsToContinueAfterLossOfBothCopiesOfCommitDuringLongOutageOfBackups` is expected to fail. `DiagnosisScenarioTest.reportsLostStateOnlyOnceAllReplicasAreWiped` shows the stop after lost replicas.

@@ -11,7 +11,9 @@ import io.keylane.protocol.runtime.MessageHandler;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,12 +28,17 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements MessageHandler, ReplicatedLog.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
+    private record CommittedCommand(Command command, byte[] bytes) {}
+
     private final Environment environment;
     private final CoordinatorSettings settings;
     private final ReplicatedLog log;
     private final LeadershipMonitor leadership;
     private final AtomicLong receivedMessageCount = new AtomicLong();
     private final AtomicLong sentMessageCount = new AtomicLong();
+    /** The committed commands that are not yet applied. Empty unless the leader waits for the backup of the first. */
+    private final Queue<CommittedCommand> pendingCommands = new ArrayDeque<>();
+
     private ClusterState state = new ClusterState();
     /** Discards all values until {@link #registerMeters} replaces it. */
     private MeterRegistry meterRegistry = new CompositeMeterRegistry();
@@ -87,6 +94,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         }
         if (leader != null) {
             leader.handleMessage(senderName, message);
+            applyPendingCommands();
         }
     }
 
@@ -99,16 +107,30 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
 
     @Override
     public void applyCommand(byte[] bytes) {
-        Command command = Command.fromBytes(bytes);
-        if (state.applyCommand(command) && leader != null) {
-            leader.handleCommit(command, bytes);
+        pendingCommands.add(new CommittedCommand(Command.fromBytes(bytes), bytes));
+        applyPendingCommands();
+    }
+
+    private void applyPendingCommands() {
+        for (var next = pendingCommands.peek();
+                next != null && (leader == null || leader.tryBackUpCommit(next.command, next.bytes));
+                next = pendingCommands.peek()) {
+            pendingCommands.remove();
+            if (state.applyCommand(next.command) && leader != null) {
+                leader.handleCommit(next.command, next.bytes);
+            }
+            log.recordHistory(state.getIdentity().historyId());
         }
-        log.recordHistory(state.getIdentity().historyId());
     }
 
     @Override
     public byte[] createSnapshot() {
-        return state.toBytes();
+        if (pendingCommands.isEmpty()) {
+            return state.toBytes();
+        }
+        ClusterState committedState = ClusterState.fromBytes(state.toBytes());
+        pendingCommands.forEach(pending -> committedState.applyCommand(pending.command));
+        return committedState.toBytes();
     }
 
     @Override
@@ -138,6 +160,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
             LOG.info("No longer leading");
             leader.close();
             leader = null;
+            applyPendingCommands();
         }
     }
 }

@@ -46,6 +46,11 @@ final class ScriptedStorageNode implements MessageHandler {
 
     @Override
     public void handleMessage(String senderName, Message message) {
+        if (message instanceof BackupMessage.Backup backup) {
+            environment.getTransport().sendMessage(senderName, new BackupMessage.BackupAck(backup.position()));
+        } else if (message instanceof BackupMessage.BackupEntry entry) {
+            environment.getTransport().sendMessage(senderName, new BackupMessage.BackupAck(entry.position()));
+        }
         if (message instanceof PlacementUpdate update) {
             placementVersions.merge(update.jobId(), update.placement().version(), Math::max);
         } else if (reportsBackups && message instanceof BackupMessage.Backup backup) {

@@ -45,6 +45,9 @@ final class CoordinatorBackups {
         }
     }
 
+    /** {@code failure} is empty if the write has succeeded. */
+    private record WriteOutcome(@Nullable Backup result, String failure) {}
+
     private final StorageContext context;
     private final BackupFiles files;
     private final Map<Integer, Backup> backups;
@@ -56,6 +59,9 @@ final class CoordinatorBackups {
     private final TreeMap<Integer, String> failures = new TreeMap<>();
 
     private boolean isRetryScheduled;
+
+    /** The sender of the last change. */
+    private String leaderName = "";
 
     /** Null until this node holds a backup. */
     private @Nullable EventLoop fileLoop;
@@ -86,7 +92,7 @@ final class CoordinatorBackups {
         if (message instanceof Backup replacement) {
             Backup backup = backups.get(replacement.position().jobId());
             if (backup == null || replacement.position().includes(backup.position())) {
-                saveChange(replacement, replacement);
+                saveChange(senderName, replacement, replacement);
             }
         } else if (message instanceof BackupEntry entry) {
             Backup backup = backups.get(entry.position().jobId());
@@ -94,7 +100,7 @@ final class CoordinatorBackups {
                     && backup.term() == entry.term()
                     && backup.position().revision() + 1 == entry.position().revision()
                     && entry.position().includes(backup.position())) {
-                saveChange(entry, backup.withEntry(entry));
+                saveChange(senderName, entry, backup.withEntry(entry));
             }
         } else if (message instanceof BackupRequest request && backups.containsKey(request.jobId())) {
             context.sendMessage(senderName, backups.get(request.jobId()));
@@ -107,7 +113,8 @@ final class CoordinatorBackups {
         }
     }
 
-    private void saveChange(BackupMessage change, Backup result) {
+    private void saveChange(String senderName, BackupMessage change, Backup result) {
+        leaderName = senderName;
         int jobId = result.position().jobId();
         backups.put(jobId, result);
         queueWrite(jobId, new PendingWrite(List.of(change), result));
@@ -116,12 +123,12 @@ final class CoordinatorBackups {
     private void queueWrite(int jobId, PendingWrite write) {
         if (pendingWrites.computeIfPresent(jobId, (unused, pending) -> pending.appendWrite(write)) == null) {
             pendingWrites.put(jobId, write);
-            context.computeResult(getFileLoop(), () -> writeFiles(jobId), failure -> recordOutcome(jobId, failure));
+            context.computeResult(getFileLoop(), () -> writeFiles(jobId), outcome -> recordOutcome(jobId, outcome));
         }
     }
 
-    /** Runs on {@code fileLoop}. Returns why the write failed, or an empty string. */
-    private String writeFiles(int jobId) {
+    /** Runs on {@code fileLoop}. */
+    private WriteOutcome writeFiles(int jobId) {
         PendingWrite pending = Objects.requireNonNull(pendingWrites.remove(jobId));
         Backup result = pending.result();
         try {
@@ -130,15 +137,21 @@ final class CoordinatorBackups {
             } else {
                 files.saveChanges(pending.changes(), result);
             }
-            return "";
+            return new WriteOutcome(result, "");
         } catch (IOException exception) {
-            return "Cannot write the coordinators' backup of jobId=%d: %s".formatted(jobId, exception);
+            return new WriteOutcome(
+                    result, "Cannot write the coordinators' backup of jobId=%d: %s".formatted(jobId, exception));
         }
     }
 
-    private void recordOutcome(int jobId, String failure) {
+    private void recordOutcome(int jobId, WriteOutcome outcome) {
+        String failure = outcome.failure();
         if (failure.isEmpty()) {
             failures.remove(jobId);
+            if (outcome.result() != null) {
+                context.sendMessage(
+                        leaderName, new BackupMessage.BackupAck(outcome.result().position()));
+            }
             return;
         }
         if (failures.put(jobId, failure) == null) {

@@ -1,8 +1,9 @@
 package io.keylane.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.Coordinator;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.message.BackupMessage;
@@ -105,22 +106,66 @@ final class CoordinatorLossScenarioTest {
         assertThat(cluster.getJobRecord().getCompleted()).isEqualTo(completed);
     }
 
-    /** Expected to fail: a commit is confirmed when two coordinators have it, before any backup is synced. */
     @Test
-    void failsToContinueAfterLossOfBothCopiesOfCommitWithoutBackup() {
+    void continuesAfterLossOfBothCopiesOfCommitWithoutBackup() {
+        loseCommitsWithoutBackup(Duration.ZERO);
+
+        assertJobContinues();
+    }
+
+    /** Expected to fail: a leader that no holder of the backup answers for 3 s confirms commits without it. */
+    @Test
+    void failsToContinueAfterLossOfBothCopiesOfCommitDuringLongOutageOfBackups() {
+        loseCommitsWithoutBackup(Duration.ofSeconds(3));
+
+        assertThat(cluster.getJobRecord().lifecycle().failure().message()).contains("lost committed log entries");
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertJobContinues);
+    }
+
+    /** Drops all backups for {@code idleTime} and the 2 s of further input. */
+    private void loseCommitsWithoutBackup(Duration idleTime) {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         Interceptor lostBackups = (sender, receiver, message) -> message instanceof BackupMessage ? null : message;
         cluster.simulation.getNetwork().addInterceptor(lostBackups);
+        cluster.simulation.runFor(idleTime);
         appendRecords();
         cluster.loseCoordinatorEntries(10);
         cluster.simulation.getNetwork().removeInterceptor(lostBackups);
 
         cluster.startCoordinators();
         cluster.simulation.runFor(Duration.ofSeconds(5));
+    }
 
-        assertThat(cluster.getJobRecord().lifecycle().failure().message()).contains("lost committed log entries");
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertJobContinues);
+    @Test
+    void confirmsCommitsWithoutDelayOnceOneHolderHasSyncedThem() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor((sender, receiver, message) ->
+                        message instanceof BackupMessage && !sender.equals("storage-2") && !receiver.equals("storage-2")
+                                ? null
+                                : message);
+
+        appendRecords();
+
+        assertThat(cluster.getOutputs()).hasSizeGreaterThan(35);
+    }
+
+    @Test
+    void createsSnapshotWithCommitThatAwaitsItsBackup() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor((sender, receiver, message) -> message instanceof BackupMessage ? null : message);
+        appendRecords();
+        Coordinator leader = cluster.getLeadingCoordinator();
+
+        assertThat(leader.getState().findJob("custom").revision())
+                .isLessThan(cluster.getJobRecord().revision());
+        assertThat(leader.createSnapshot()).isEqualTo(cluster.getClusterState().toBytes());
     }
 
     @Test

@@ -160,11 +160,11 @@ final class CustomJobCluster implements Job {
     }
 
     Leader getLeader() {
-        return coordinators.stream()
-                .filter(Coordinator::isLeader)
-                .findFirst()
-                .orElseThrow()
-                .getLeader();
+        return getLeadingCoordinator().getLeader();
+    }
+
+    Coordinator getLeadingCoordinator() {
+        return coordinators.stream().filter(Coordinator::isLeader).findFirst().orElseThrow();
     }
 
     JobRecord getJobRecord() {

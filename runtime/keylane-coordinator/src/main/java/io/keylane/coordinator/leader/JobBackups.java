@@ -25,8 +25,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends each commit of one job to the replicas of its shard 0, before any other node learns of it, and restores the job
- * from them if the log has lost commits.
+ * Sends each commit of one job to the replicas of its shard 0, and restores the job from them if the log has lost commits.
+ *
+ * <p>The leader applies a new checkpoint, attempt or placement only once one of them has synced it. So nobody learns of a
+ * commit that has fewer than three durable copies, unless none of them answers.
  */
 final class JobBackups {
     private static final Logger LOG = LoggerFactory.getLogger(JobBackups.class);
@@ -36,6 +38,15 @@ final class JobBackups {
 
     /** How long a restoration waits for a holder that has not reported, and may have a newer backup. */
     static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(30);
+
+    /**
+     * A commit that waits for its backup also delays the later ones of all jobs, and the holders may never return. A leader
+     * that alone is cut off from them loses its leadership sooner.
+     */
+    private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(3);
+
+    /** {@code job} is the result of a committed command that the leader has yet to apply. */
+    private record PendingCommit(JobRecord job, long sendNanos) {}
 
     private final LeaderContext context;
     private final StorageRegistry storage;
@@ -50,14 +61,56 @@ final class JobBackups {
 
     private @Nullable JobRecord restoredJob;
     private long restoredJobNanos;
+    private @Nullable PendingCommit pendingCommit;
+    private boolean isPendingCommitSynced;
+
+    /** Whether a commit has timed out since the last acknowledgment. Further waiting would then protect nothing. */
+    private boolean hasSyncTimedOut;
 
     JobBackups(LeaderContext context, StorageRegistry storage) {
         this.storage = storage;
         this.context = context;
     }
 
+    /** Returns whether the next committed command may be applied to {@code job}. Until then, the caller repeats the call. */
+    boolean tryBackUpCommit(JobRecord job, Change change, byte[] command) {
+        if (pendingCommit == null) {
+            JobRecord changed = job.applyChange(change);
+            if (!getPosition(changed).isAfter(getPosition(job))) {
+                return true;
+            }
+            pendingCommit = new PendingCommit(changed, context.clock.getNanos());
+            isPendingCommitSynced = false;
+            sendCommit(changed, command);
+        }
+        if (isPendingCommitSynced || hasSyncTimedOut) {
+            return true;
+        } else if (!context.clock.hasElapsed(pendingCommit.sendNanos, SYNC_TIMEOUT)) {
+            return false;
+        }
+        LOG.warn(
+                "No storage node of {} has synced the backup of job='{}' within {} s; continuing without it",
+                listHolders(pendingCommit.job),
+                job.name(),
+                SYNC_TIMEOUT.toSeconds());
+        hasSyncTimedOut = true;
+        return true;
+    }
+
+    void handleAck(BackupPosition position) {
+        hasSyncTimedOut = false;
+        isPendingCommitSynced |= pendingCommit != null && position.includes(getPosition(pendingCommit.job));
+    }
+
     /** {@code job} is the result of {@code command}. */
     void handleCommit(JobRecord job, byte[] command) {
+        if (pendingCommit == null) {
+            sendCommit(job, command);
+        }
+        pendingCommit = null;
+    }
+
+    private void sendCommit(JobRecord job, byte[] command) {
         if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
             return;
         }
@@ -67,7 +120,8 @@ final class JobBackups {
         listHolders(job).forEach(nodeName -> context.sendMessage(nodeName, message));
     }
 
-    void handleReport(StorageReport report, JobRecord job) {
+    void handleReport(StorageReport report, JobRecord appliedJob) {
+        JobRecord job = pendingCommit == null ? appliedJob : pendingCommit.job;
         String nodeName = report.endpoint().name();
         BackupPosition position = findPosition(report, job.jobId());
         if (position != null && position.isAfter(getPosition(job))) {

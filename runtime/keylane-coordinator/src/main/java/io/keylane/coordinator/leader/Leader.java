@@ -91,6 +91,11 @@ public final class Leader implements MessageHandler {
                     .filter(job -> job.jobId() == backup.position().jobId())
                     .forEach(
                             job -> controllers.getController(job.name()).backups.handleBackup(senderName, backup, job));
+        } else if (message instanceof BackupMessage.BackupAck ack) {
+            context.state.getJobs().stream()
+                    .filter(job -> job.jobId() == ack.position().jobId())
+                    .forEach(
+                            job -> controllers.getController(job.name()).backups.handleAck(ack.position()));
         } else if (message instanceof DirectiveRejection rejection) {
             storage.recovery.handleRejection(rejection.term());
         } else if (message instanceof WorkerReport report) {
@@ -124,6 +129,17 @@ public final class Leader implements MessageHandler {
                 controller.update();
             }
         });
+    }
+
+    /** Returns whether the next committed command may be applied. Until then, the caller repeats the call after each message. */
+    public boolean tryBackUpCommit(Command command, byte[] encodedCommand) {
+        JobRecord job = context.state.findJob(command.jobName());
+        boolean changesJob = job != null
+                && !command.change().affectsClusterRecord()
+                && command.expectedRevision() == job.revision()
+                && job.permitsChange(command.change());
+        return !changesJob
+                || controllers.getController(job.name()).backups.tryBackUpCommit(job, command.change(), encodedCommand);
     }
 
     /** Reacts to a command that has just taken effect. */

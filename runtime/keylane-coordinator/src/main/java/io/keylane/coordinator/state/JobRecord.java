@@ -149,7 +149,7 @@ public record JobRecord(
     }
 
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
-    boolean permitsChange(Change change) {
+    public boolean permitsChange(Change change) {
         if (lifecycle.phase() == Lifecycle.Phase.LOG_LOST) {
             return change instanceof Change.RestoreJob || change instanceof Change.DeleteJob;
         } else if (change instanceof StartAttempt start) {
@@ -171,7 +171,7 @@ public record JobRecord(
         return !(change instanceof CreateJob);
     }
 
-    JobRecord applyChange(Change change) {
+    public JobRecord applyChange(Change change) {
         if (change instanceof Change.RestoreJob restoration) {
             JobRecord restored = restoration.job();
             return restored.applyChange(change, Math.max(revision, restored.revision) + 1);

@@ -45,5 +45,8 @@ public sealed interface BackupMessage extends Message {
     /** A committed command. It extends only a backup of the same term that ends at the previous revision. */
     record BackupEntry(long term, BackupPosition position, byte[] entry) implements BackupMessage {}
 
+    /** Tells the leader that the sender has synced its backup up to {@code position}. */
+    record BackupAck(BackupPosition position) implements BackupMessage {}
+
     record BackupRequest(int jobId) implements BackupMessage {}
 }

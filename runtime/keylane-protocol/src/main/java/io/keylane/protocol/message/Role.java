@@ -31,6 +31,7 @@ public enum Role {
     /** The first rule with a supertype of a message applies. */
     private static final List<Rule> RULES = List.of(
             new Rule(Set.of(COORDINATOR, STORAGE), Backup.class),
+            new Rule(Set.of(STORAGE), BackupMessage.BackupAck.class),
             new Rule(Set.of(STORAGE, WORKER), DirectiveRejection.class),
             new Rule(
                     Set.of(COORDINATOR),
