@@ -2,6 +2,7 @@ package io.keylane.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
@@ -51,6 +52,18 @@ record FileDestination(Path directory) implements Destination {
     public void acceptExistingOutput(String jobInstanceId) {
         try {
             new DirectoryAdmission(this, createJobTag(jobInstanceId)).acceptExistingOutput();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public boolean isAdmitted(String jobInstanceId) {
+        try {
+            new DirectoryAdmission(this, createJobTag(jobInstanceId)).checkAdmission();
+            return true;
+        } catch (ConnectorException otherOutput) {
+            return false;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -137,7 +137,9 @@ class JsonLinesSinkTest {
         FileDestination destination = new FileDestination(directory);
         publishNumber(openWriter(), 0);
 
+        assertThat(destination.isAdmitted("successor")).isFalse();
         destination.acceptExistingOutput("successor");
+        assertThat(destination.isAdmitted("successor")).isTrue();
         StreamWriter successor = destination.openStream("successor", 0);
         assertThat(successor.readProgress()).isNull();
         publishNumber(successor, 1);

@@ -49,4 +49,9 @@ public interface Destination {
      * refuse such output in {@link #openStream} needs this. It may be called repeatedly before the job starts.
      */
     default void acceptExistingOutput(String jobInstanceId) {}
+
+    /** Returns false if {@link #openStream} would refuse the job because of another job's output. It only reads. */
+    default boolean isAdmitted(String jobInstanceId) {
+        return true;
+    }
 }

@@ -24,10 +24,6 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
         try (var source = new ExportFiles(paths, graph)) {
 
             OutputGuard guard = new ImportGuard(client::describeOutput, graph, source.getHeader(), repeatsOutput);
-            // Otherwise nothing says that output in the destination ends at the imported offsets.
-            if (replacesJob || repeatsOutput) {
-                guard = guard.withExistingOutput(graph);
-            }
             new StateImporter(client, jobName, graph, source, replacesJob, guard).importState();
             System.out.printf("Imported %s into job %s.%n", source.describeCounts(), jobName);
         }

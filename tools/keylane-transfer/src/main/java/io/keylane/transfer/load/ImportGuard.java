@@ -59,6 +59,11 @@ public record ImportGuard(
                         : new OutputSuccession(destination, exportedId, checkpoint, 0);
                 OutputGuard.recordSuccessor(destination, source, job, instanceId);
             }
+            // The checks above cover only the output that the replaced job has written or continues.
+            if (isFinal
+                    && (repeatsOutput || (!job.instanceId().isEmpty() && destination.isAdmitted(job.instanceId())))) {
+                destination.acceptExistingOutput(instanceId);
+            }
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }

@@ -21,6 +21,7 @@ import io.keylane.engine.output.StreamProgress;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.transfer.state.ExportHeader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportGuardTest {
@@ -131,6 +133,18 @@ class ImportGuardTest {
                 .hasMessageContaining("partition=0", "offset=20");
     }
 
+    @ParameterizedTest(name = "replacesJob={0} hasForeignOutput={1} repeatsOutput={2}")
+    @CsvSource({"true,false,false,true", "true,true,false,false", "true,true,true,true", "false,false,false,false"})
+    void continuesOnlyOutputOfReplacedJobUnlessItMayRepeatOutput(
+            boolean replacesJob, boolean hasForeignOutput, boolean repeatsOutput, boolean isAccepted) {
+        job.hasForeignOutput = hasForeignOutput;
+        OutputResponse replacedJob = replacesJob ? describeJob("other", 0, List.of(), 0) : OutputResponse.NO_JOB;
+
+        assertThat(findRefusal(replacedJob, PUBLISHED_EXPORT, repeatsOutput)).isNull();
+
+        assertThat(job.acceptedIds.contains(new UUID(0, 1).toString())).isEqualTo(isAccepted);
+    }
+
     @Test
     void makesLaterRestoreOfReplacedJobRefuse() {
         job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
@@ -226,7 +240,19 @@ class ImportGuardTest {
     /** Only stores progress, by instance id and stream index. */
     private static final class CopyJob implements Job, Source<String>, Sink<String>, Destination {
         final Map<String, byte[]> progress = new HashMap<>();
+        final List<String> acceptedIds = new ArrayList<>();
         byte[] uncommittedProgress;
+        boolean hasForeignOutput;
+
+        @Override
+        public void acceptExistingOutput(String jobInstanceId) {
+            acceptedIds.add(jobInstanceId);
+        }
+
+        @Override
+        public boolean isAdmitted(String jobInstanceId) {
+            return !hasForeignOutput;
+        }
 
         @Override
         public StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
