@@ -42,19 +42,26 @@ public final class RunningVersionGuard {
     }
 
     /**
-     * Workers that cannot read {@code imported} are refused, and so change nothing. A state is also accepted if
+     * Workers that cannot read {@code imported} are refused, and so change nothing. Those that only lack a state may have
+     * confirmed its removal. A state is also accepted if
      * {@code declared} has the running format: a savepoint of any other version is then restored for these workers.
      */
     static void checkCatalogs(StateCatalog running, StateCatalog imported, List<StateSchema> declared) {
         List<StateSchema> runningSchemas =
                 running.schemas().stream().filter(schema -> !schema.isRemoved()).toList();
-        if (imported.findUpgradeConflict(runningSchemas) != null) {
+        if (imported.findConflict(runningSchemas) != null) {
             return;
         }
         for (StateSchema schema : imported.schemas()) {
             String runningFormat = findValueFormat(runningSchemas, schema);
             String declaredFormat = findValueFormat(declared, schema);
-            if (runningFormat != null
+            if (!schema.isRemoved() && declaredFormat != null && isRemoved(running, schema)) {
+                throw new StartupException(
+                        ("Nothing was imported: the running workers have removed state='%s' of operator='%s', which the"
+                                        + " import has. Upgrade the job first, or end its workers and start the new"
+                                        + " version after the import")
+                                .formatted(schema.state(), schema.operator()));
+            } else if (runningFormat != null
                     && declaredFormat != null
                     && !runningFormat.equals(schema.valueFormat())
                     && !runningFormat.equals(declaredFormat)) {
@@ -67,11 +74,17 @@ public final class RunningVersionGuard {
         }
     }
 
+    private static boolean isRemoved(StateCatalog catalog, StateSchema state) {
+        return catalog.schemas().stream().anyMatch(schema -> schema.isRemoved() && isSameState(schema, state));
+    }
+
+    private static boolean isSameState(StateSchema first, StateSchema second) {
+        return first.operator().equals(second.operator()) && first.state().equals(second.state());
+    }
+
     private static @Nullable String findValueFormat(List<StateSchema> schemas, StateSchema state) {
         return schemas.stream()
-                .filter(schema -> !schema.isRemoved()
-                        && schema.operator().equals(state.operator())
-                        && schema.state().equals(state.state()))
+                .filter(schema -> !schema.isRemoved() && isSameState(schema, state))
                 .map(StateSchema::valueFormat)
                 .findFirst()
                 .orElse(null);

@@ -26,6 +26,21 @@ class RunningVersionGuardTest {
     }
 
     @Test
+    void refusesImportWithStateThatRunningWorkersLack() {
+        var holds = new StateSchema("card", "holds", StateSchema.Kind.VALUE, "string", "", "long");
+        var extended = new StateCatalog(List.of(EXTENDED.schemas().get(0), holds));
+        var sameFields = new StateCatalog(List.of(RUNNING.schemas().get(0), holds));
+        StateCatalog rolledBack = sameFields.withSchemas(RUNNING.schemas());
+
+        assertThatThrownBy(() -> RunningVersionGuard.checkCatalogs(RUNNING, extended, extended.schemas()))
+                .hasMessageContaining("state='profile'");
+        assertThatThrownBy(() -> RunningVersionGuard.checkCatalogs(rolledBack, sameFields, sameFields.schemas()))
+                .hasMessageContaining("have removed state='holds'");
+        assertThatCode(() -> RunningVersionGuard.checkCatalogs(rolledBack, extended, RUNNING.schemas()))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void acceptsSameVersionAndOneThatRunningWorkersCannotRead() {
         for (StateCatalog imported : List.of(RUNNING, createCatalog("record(count:String)"))) {
             assertThatCode(() -> RunningVersionGuard.checkCatalogs(RUNNING, imported, imported.schemas()))
