@@ -101,6 +101,18 @@ class ProtobufEvolutionTest {
     }
 
     @Test
+    void dropsRemovedFieldFromValueOfFirstRelease() throws Exception {
+        var reduced = createFormat("1 payer INT32");
+        List<String> formats =
+                List.of("protobuf:Payment", createFormat(FIELDS).getValueFormat(), reduced.getValueFormat());
+
+        assertThat(reduced.withFormatHistory(formats)
+                        .fromBytes(new byte[] {0x08, 1, 0x10, 2})
+                        .toByteArray())
+                .containsExactly(0x08, 1);
+    }
+
+    @Test
     void keepsFieldWhoseOneofGainsAReaddedField() throws Exception {
         var payer = createFormat("1 payer INT32");
         var either = createFormat("1 payer INT32 oneof,2 payee INT32 oneof");

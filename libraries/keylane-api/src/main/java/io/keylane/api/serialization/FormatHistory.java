@@ -65,10 +65,15 @@ public record FormatHistory(List<String> formats, int declaredIndex) {
         if (storedIndex >= declaredIndex) {
             return Set.of();
         }
-        Set<String> retainedFields = new HashSet<>(listFieldPaths(formats.get(storedIndex)));
+        // Release 0.1.0 described no fields. Its values have those of the first version that ran on a later release.
+        int describedIndex = IntStream.range(storedIndex, declaredIndex)
+                .filter(index -> FormatEvolution.parseStructure(formats.get(index)) != null)
+                .findFirst()
+                .orElse(storedIndex);
+        Set<String> retainedFields = new HashSet<>(listFieldPaths(formats.get(describedIndex)));
         retainedFields.retainAll(listFieldPaths(formats.get(declaredIndex)));
         Set<String> removedFields = findReaddedFields(storedIndex);
-        formats.subList(0, storedIndex + 1).stream()
+        formats.subList(0, describedIndex + 1).stream()
                 .flatMap(format -> listFieldPaths(format).stream())
                 .filter(field -> !retainedFields.contains(field))
                 .forEach(removedFields::add);
