@@ -114,7 +114,8 @@ final class ScriptedWorker implements MessageHandler {
                 startPositions,
                 sinkPartitionCounts,
                 alignedSources,
-                possiblyMovedSources);
+                possiblyMovedSources,
+                assignment != null);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.keylane.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.coordinator.Coordinator;
 import io.keylane.engine.task.TaskLimits;

@@ -117,7 +117,9 @@ final class AttemptScheduler {
                 ? List.of()
                 : tracker.declineAll(job, "The attempt failed: " + StatusReporter.getFirstLine(failure.maskMessage()));
         return new HaltJob(
-                new Lifecycle(phase, failure, failureCount, knownIncarnations), declined, tracker.getStreamPositions());
+                new Lifecycle(phase, failure, failureCount, knownIncarnations, !isAbandoned),
+                declined,
+                tracker.getStreamPositions());
     }
 
     /** Returns the start of the next attempt, a halt if its input was replaced, or null if none is due. */
@@ -211,8 +213,7 @@ final class AttemptScheduler {
     /** Returns why a new attempt must start without a handover, or null. */
     private @Nullable String findRestartCause(JobRecord job) {
         if (job.lifecycle().needsNewWorker()) {
-            return workers.getEligible().stream()
-                            .allMatch(session -> job.lifecycle().isKnown(session.incarnation))
+            return workers.getEligible().stream().allMatch(session -> session.isKnownTo(job))
                     ? null
                     : "a new worker process resumes the job";
         } else if (job.lifecycle().phase() == Lifecycle.Phase.BACKING_OFF) {

@@ -129,7 +129,7 @@ final class WorkerRegistry {
 
     /** Returns whether a process that has started since {@code job} stopped or failed is about to resume it. */
     boolean hasResumingWorker(JobRecord job) {
-        return getEligible().stream().anyMatch(session -> !job.lifecycle().isKnown(session.incarnation));
+        return getEligible().stream().anyMatch(session -> !session.isKnownTo(job));
     }
 
     /** Returns the first worker of {@code attempt} that is dead, replaced or refused, or null. */
@@ -211,7 +211,7 @@ final class WorkerRegistry {
             refuseWorker(session, schemaConflict);
             return;
         }
-        if (job != null && job.lifecycle().needsNewWorker() && !job.lifecycle().isKnown(session.incarnation)) {
+        if (job != null && job.lifecycle().needsNewWorker() && !session.isKnownTo(job)) {
             refuseSupersededWorkers(session, job);
         }
         int taskCount = registration.taskCount();
@@ -244,7 +244,7 @@ final class WorkerRegistry {
     /** The idle processes of a stopped or failed job give way to a new process with another version. */
     private void refuseSupersededWorkers(WorkerSession successor, JobRecord job) {
         for (WorkerSession other : getAdmitted()) {
-            if (job.lifecycle().isKnown(other.incarnation) && !other.isLeaving() && !successor.hasSameGraph(other)) {
+            if (other.isKnownTo(job) && !other.isLeaving() && !successor.hasSameGraph(other)) {
                 other.isAdmitted = false;
                 refuseWorker(
                         other,

@@ -66,6 +66,12 @@ final class WorkerSession {
         return job.attempt().findWorker(getName(), incarnation) >= 0;
     }
 
+    /** Returns whether the process ran before {@code job} stopped or failed, and so does not resume it. */
+    boolean isKnownTo(JobRecord job) {
+        return job.lifecycle().isKnown(incarnation)
+                || (job.lifecycle().ignoresFormerWorkers() && registration != null && registration.hasHadAssignment());
+    }
+
     boolean hasSameGraph(WorkerSession other) {
         return graphFingerprint.equals(other.graphFingerprint)
                 && (registration == null

@@ -10,12 +10,23 @@ import org.jspecify.annotations.Nullable;
  * @param failure the last failure; it stays through the attempts that follow it
  * @param failureCount the consecutive failures, which determine the back-off
  * @param knownIncarnations in STOPPED and FAILED, the worker processes that do not resume the job
+ * @param ignoresFormerWorkers whether no process that has had an assignment resumes it either. The leader that halts a job
+ *     does not know the processes that an earlier leader has given up.
  */
-public record Lifecycle(Phase phase, @Nullable Failure failure, int failureCount, long[] knownIncarnations) {
+public record Lifecycle(
+        Phase phase,
+        @Nullable Failure failure,
+        int failureCount,
+        long[] knownIncarnations,
+        boolean ignoresFormerWorkers) {
     static final Lifecycle INITIAL = new Lifecycle(Phase.ACTIVE, null, 0, new long[0]);
 
     /** Any worker resumes the job, once no import runs. */
     public static final Lifecycle STOPPED_FOR_IMPORT = new Lifecycle(Phase.STOPPED, null, 0, new long[0]);
+
+    public Lifecycle(Phase phase, @Nullable Failure failure, int failureCount, long[] knownIncarnations) {
+        this(phase, failure, failureCount, knownIncarnations, false);
+    }
 
     /** The ordinals are stored. */
     public enum Phase {

@@ -108,7 +108,8 @@ public final class Worker implements MessageHandler {
                 job.startPositions(),
                 job.sinkPartitionCounts(),
                 job.listSources(KeyMovement.ON_ADDITION),
-                job.listSources(KeyMovement.POSSIBLY_MOVED));
+                job.listSources(KeyMovement.POSSIBLY_MOVED),
+                false);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
@@ -262,6 +263,7 @@ public final class Worker implements MessageHandler {
         lastAssignedAttempt = assignment.attempt();
         highestKnownAttempt = assignment.attempt();
         jobInstanceId = assignment.jobInstanceId();
+        registration = registration.withAssignment();
         endAttempt();
         int workerIndex = findWorkerIndex(assignment);
         if (workerIndex < 0) {

@@ -42,6 +42,7 @@ public sealed interface ControlMessage extends Message {
      * @param sinkPartitionCounts by target, such as a topic; likewise
      * @param alignedSources those whose keys move when partitions are added
      * @param possiblyMovedSources those of them whose keys may have moved within the input of a new job
+     * @param hasHadAssignment whether the process has been part of an attempt, which an earlier leader may have started
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -54,7 +55,8 @@ public sealed interface ControlMessage extends Message {
             List<SourcePosition> startPositions,
             Map<String, Integer> sinkPartitionCounts,
             List<String> alignedSources,
-            List<String> possiblyMovedSources)
+            List<String> possiblyMovedSources,
+            boolean hasHadAssignment)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -87,7 +89,24 @@ public sealed interface ControlMessage extends Message {
                     alignedSources,
                     alignedSources.stream()
                             .filter(source -> mayHaveMovedKeys(source, countPartitions(positions, source)))
-                            .toList());
+                            .toList(),
+                    hasHadAssignment);
+        }
+
+        public WorkerRegistration withAssignment() {
+            return new WorkerRegistration(
+                    endpoint,
+                    incarnation,
+                    taskCount,
+                    jobName,
+                    graphFingerprint,
+                    hasSink,
+                    schemas,
+                    startPositions,
+                    sinkPartitionCounts,
+                    alignedSources,
+                    possiblyMovedSources,
+                    true);
         }
     }
 
