@@ -134,11 +134,10 @@ public final class Leader implements MessageHandler {
     /** Returns whether the next committed command may be applied. Until then, the caller repeats the call after each message. */
     public boolean tryBackUpCommit(Command command, byte[] encodedCommand) {
         JobRecord job = context.state.findJob(command.jobName());
-        boolean changesJob = job != null
-                && !command.change().affectsClusterRecord()
-                && command.expectedRevision() == job.revision()
-                && job.permitsChange(command.change());
-        return !changesJob
+        return job == null
+                || command.change().affectsClusterRecord()
+                || command.expectedRevision() != job.revision()
+                || !job.permitsChange(command.change())
                 || controllers.getController(job.name()).backups.tryBackUpCommit(job, command.change(), encodedCommand);
     }
 
