@@ -80,7 +80,7 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     @Override
     public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
         int recordCount = 0;
-        while (recordCount < maxRecordCount) {
+        while (recordCount < maxRecordCount && !output.isFull()) {
             Batch<T> batch = batches.peek();
             if (batch == null || !batch.isParsed) {
                 break;
@@ -92,7 +92,9 @@ final class JsonLinesReader<T> implements SourceReader<T> {
                 output.endPartition(batches.remove().partition);
                 continue;
             }
-            for (; nextIndex < lines.getLineCount() && recordCount < maxRecordCount; nextIndex++, recordCount++) {
+            for (;
+                    nextIndex < lines.getLineCount() && recordCount < maxRecordCount && !output.isFull();
+                    nextIndex++, recordCount++) {
                 emitLine(batch, lines, output);
             }
             if (nextIndex == lines.getLineCount()) {

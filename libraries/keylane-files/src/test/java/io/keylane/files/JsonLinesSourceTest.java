@@ -68,6 +68,7 @@ class JsonLinesSourceTest {
     private final List<Long> offsets = new ArrayList<>();
     private final List<String> malformedLines = new ArrayList<>();
     private Consumer<Row> recordListener = row -> {};
+    private boolean fillsOutputWithEachRow;
     private boolean acceptsMalformedLines;
 
     @ParameterizedTest
@@ -343,6 +344,14 @@ class JsonLinesSourceTest {
         return Files.writeString(directory.resolve(name), content);
     }
 
+    @Test
+    void endsPollWhenOutputIsFull() throws Exception {
+        fillsOutputWithEachRow = true;
+
+        assertThat(readRows(writeFile("rows.jsonl", FIRST_LINE + "\n" + SECOND_LINE)))
+                .hasSize(2);
+    }
+
     private List<Row> readRows(Path path) throws InterruptedException {
         var source = JsonLinesSource.create(path, FORMAT);
         return readRows(source, source.discoverPartitions());
@@ -354,6 +363,7 @@ class JsonLinesSourceTest {
         Semaphore wakeUps = new Semaphore(0);
         try (SourceReader<Row> reader = source.openReader(partitions, wakeUps::release)) {
             while (collector.endedCount < partitions.size()) {
+                collector.pollStartCount = collector.rows.size();
                 if (reader.pollRecords(collector, 100) == 0 && collector.endedCount < partitions.size()) {
                     wakeUps.acquire();
                 }
@@ -365,10 +375,17 @@ class JsonLinesSourceTest {
     private final class RowCollector implements SourceOutput<Row> {
         final List<Row> rows = new ArrayList<>();
         int endedCount;
+        int pollStartCount;
+
+        @Override
+        public boolean isFull() {
+            return fillsOutputWithEachRow && rows.size() > pollStartCount;
+        }
 
         @Override
         public void emitRecord(int partition, long offset, Row row) {
             assertThat(partition).isEqualTo(endedCount);
+            assertThat(isFull()).isFalse();
             recordListener.accept(row);
             rows.add(row);
             offsets.add(offset);

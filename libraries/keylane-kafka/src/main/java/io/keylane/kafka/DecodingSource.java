@@ -140,6 +140,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
         }
 
         @Override
+        public boolean isFull() {
+            return output.isFull();
+        }
+
+        @Override
         public void advanceOffset(int partition, long nextOffset) {
             output.advanceOffset(partition, nextOffset);
         }

@@ -157,6 +157,9 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
                 polledBytes += RecordCursor.estimateBytes(record);
                 generation = record.leaderEpoch().orElse(-1) + 1;
                 output.emitRecord(record.partition(), record.offset(), record);
+                if (output.isFull()) {
+                    polledBytes = MAX_POLL_BYTES;
+                }
             }
             return recordCount;
         }

@@ -131,7 +131,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         }
         int recordCount = 0;
         for (long byteCount = 0;
-                recordCount < maxRecordCount && byteCount < KafkaReader.MAX_POLL_BYTES;
+                recordCount < maxRecordCount && byteCount < KafkaReader.MAX_POLL_BYTES && !output.isFull();
                 recordCount++) {
             ConsumerRecord<byte[], byte[]> record = pollNextRecord(output);
             if (record == null) {

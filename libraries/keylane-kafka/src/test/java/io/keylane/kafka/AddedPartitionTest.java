@@ -275,6 +275,20 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
+    @Test
+    void endsMergingPollWhenOutputIsFull() throws Exception {
+        createEmptyTopic(2);
+        produceRound(2, 0);
+        List<PartitionOffset> starts = source.discoverPartitions();
+        var identifiedTopic =
+                new Fetcher.Topic(cluster.getProperties(), topic, starts.get(0).identity());
+        var alignment = new ManualAlignment(List.of(1, starts.size()));
+        try (var reader = new TestReader(
+                starts, wakeUp -> new MergingReader(identifiedTopic, starts, alignment, 0, 256 << 10, wakeUp))) {
+            assertThat(reader.findLargestPollOfFullOutput(3)).isEqualTo(1);
+        }
+    }
+
     /** A window holds about 25 of the misdated records, and an index on the heap does not hold the small ones. */
     @Test
     void scansBeyondWindowsForEarlierRecordsOfKeys() throws Exception {

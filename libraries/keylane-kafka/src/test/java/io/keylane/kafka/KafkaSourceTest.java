@@ -280,6 +280,16 @@ class KafkaSourceTest extends BrokerFixture {
     }
 
     @Test
+    void endsPollWhenOutputIsFull() throws Exception {
+        produceTransaction(true, "a", "b", "c");
+        List<PartitionOffset> starts = source.discoverPartitions();
+        try (var reader = new TestReader(
+                starts, wakeUp -> source.decodeRecords(record -> record).openReader(starts, wakeUp))) {
+            assertThat(reader.findLargestPollOfFullOutput(3)).isEqualTo(1);
+        }
+    }
+
+    @Test
     void sendsFewRequestsWhileQuotaRefusesFetches() throws Exception {
         produceTransaction(true, "x".repeat(500_000));
         var quota = new ClientQuotaAlteration(

@@ -22,6 +22,10 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     final List<Integer> partitionCountsAtRecords = new ArrayList<>();
     private final String identity;
     long nextOffset;
+
+    /** The output is full once {@code records} has this size. */
+    int fullRecordCount = Integer.MAX_VALUE;
+
     private int partitionCount;
 
     TestReader(KafkaSource source, List<PartitionOffset> partitions) {
@@ -90,6 +94,22 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
 
     private static String decodeValue(ConsumerRecord<byte[], byte[]> record) {
         return record.value() == null ? null : new String(record.value(), StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public boolean isFull() {
+        return records.size() >= fullRecordCount;
+    }
+
+    /** Reads up to {@code recordCount} records, with an output that each of them fills, and returns the most of one poll. */
+    int findLargestPollOfFullOutput(int recordCount) throws InterruptedException {
+        int largestCount = 0;
+        while (records.size() < recordCount) {
+            fullRecordCount = records.size() + 1;
+            largestCount = Math.max(largestCount, readAvailableRecords().size());
+            Thread.sleep(10);
+        }
+        return largestCount;
     }
 
     @Override

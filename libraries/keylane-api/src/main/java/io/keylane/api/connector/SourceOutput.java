@@ -23,6 +23,14 @@ public interface SourceOutput<T> {
         throw failure;
     }
 
+    /**
+     * Returns whether the records of this poll have produced so much that the reader should end it. The task checks its
+     * memory only between polls, and a record may become many, or much larger.
+     */
+    default boolean isFull() {
+        return false;
+    }
+
     /** Returns whether a command has skipped the record. A source need not ask, except to avoid decoding it. */
     default boolean isSkipped(int partition, long offset) {
         return false;

@@ -54,7 +54,7 @@ final class DeferredTimers {
     }
 
     void addTimer(KeyQueue queue, byte[] timerKey) {
-        limit.recordDeferral();
+        limit.recordDeferral(queue);
         if (timersByQueue
                 .computeIfAbsent(queue, unused -> new TreeSet<>(Arrays::compareUnsigned))
                 .add(timerKey)) {
@@ -108,9 +108,7 @@ final class DeferredTimers {
 
     void finishEpoch() {
         limit.finishEpoch();
-        if (timerCount > 0) {
-            limit.recordDeferral();
-        }
+        timersByQueue.keySet().forEach(limit::recordDeferral);
     }
 
     private @Nullable SortedSet<byte[]> findTimers(KeyQueue queue) {

@@ -20,6 +20,7 @@ public final class OutboxTarget {
     private int startSize;
 
     private long routedBytes;
+    private long totalRoutedBytes;
     private @Nullable Invocation invocation;
 
     /** {@code maxOutputBytes} limits the output of one record. */
@@ -53,7 +54,13 @@ public final class OutboxTarget {
     /** Counts a record that the running source record has sent to a keyed operator. */
     public void addRoutedRecord(int serializedBytes) {
         routedBytes += ROUTED_OVERHEAD_BYTES + serializedBytes;
+        totalRoutedBytes += PendingBytes.countRecords(1, serializedBytes);
         checkOutputMemory();
+    }
+
+    /** Returns the {@link PendingBytes} of all records that the task's sources have sent to keyed operators. */
+    public long getTotalRoutedBytes() {
+        return totalRoutedBytes;
     }
 
     /** Returns the record or timer whose callback is running. */

@@ -2,13 +2,17 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.function.TimeDomain;
 import io.keylane.protocol.format.StorageKeys;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the due timers of one time domain that wait in the queue of one key. They run one after another, and a checkpoint
- * waits for all of them. Further ones are {@link DeferredTimers deferred}. The bound doubles when a key proves fast.
+ * waits for all of them. Further ones are {@link DeferredTimers deferred}. The bound of a key doubles when it proves fast.
  *
  * <p>A deferred event-time timer stops the watermark, and so the timers of all later times. The bound therefore also doubles
  * when a slow key has waited for another one in this way, so that such keys run concurrently.
@@ -26,10 +30,15 @@ final class TimerQueueLimit {
     private static final int FAST_DRAIN_DIVISOR = 32;
 
     private static final int DECAY_DIVISOR = 8;
+    private static final int MAX_BOUND_COUNT = 4096;
 
     private final KeyMonitor monitor;
     private final TimeDomain domain;
-    private double maxTimerCount = INITIAL_TIMER_COUNT;
+
+    /** The bounds above the initial one, the least recently raised first. They outlast a key's queue, which may run empty. */
+    private final Map<OperatorKey, Double> boundsByKey = new LinkedHashMap<>();
+
+    private final Set<OperatorKey> deferredKeys = new HashSet<>();
 
     /** The timers that any key may get, however slow it is. */
     private double slowKeyTimerCount;
@@ -49,17 +58,23 @@ final class TimerQueueLimit {
     boolean isAtBound(KeyQueue queue) {
         int timerCount = queue.getTimerCount(domain);
         return timerCount > Math.max(SlowKeys.MIN_QUEUE_LENGTH, slowKeyTimerCount)
-                && (timerCount >= maxTimerCount || timerCount >= monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS));
+                && (timerCount >= getBound(queue)
+                        || timerCount >= monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS));
     }
 
-    void recordDeferral() {
+    void recordDeferral(KeyQueue queue) {
         wasFullInEpoch = true;
+        if (boundsByKey.containsKey(queue.key)) {
+            deferredKeys.add(queue.key);
+        }
     }
 
     /** The bound that one burst has earned must not admit a much later one. */
     void finishEpoch() {
+        boundsByKey.replaceAll((key, bound) -> deferredKeys.contains(key) ? bound : bound - bound / DECAY_DIVISOR);
+        boundsByKey.values().removeIf(bound -> bound <= INITIAL_TIMER_COUNT);
+        deferredKeys.clear();
         if (!wasFullInEpoch) {
-            maxTimerCount = Math.max(INITIAL_TIMER_COUNT, maxTimerCount - maxTimerCount / DECAY_DIVISOR);
             slowKeyTimerCount -= slowKeyTimerCount / DECAY_DIVISOR;
             lastSlowKey = null;
         }
@@ -68,16 +83,16 @@ final class TimerQueueLimit {
 
     /** Follows a callback of {@code queue}, which has {@code deferredTimers}. */
     void raiseBound(KeyQueue queue, SortedSet<byte[]> deferredTimers) {
-        if (queue.fastTimerCount >= maxTimerCount / 2) {
+        if (queue.fastTimerCount >= getBound(queue) / 2) {
             queue.fastTimerCount = 0;
-            maxTimerCount *= 2;
+            doubleBound(queue);
         }
         if (!queue.hasDependentWait) {
             return;
         }
         double drainableCount = monitor.computeDrainableCount(queue, MAX_DRAIN_NANOS);
-        if (Double.isFinite(drainableCount) && drainableCount > FAST_DRAIN_DIVISOR * maxTimerCount) {
-            maxTimerCount *= 2;
+        if (Double.isFinite(drainableCount) && drainableCount > FAST_DRAIN_DIVISOR * getBound(queue)) {
+            doubleBound(queue);
         }
         if (domain == TimeDomain.EVENT_TIME && (lastSlowKey == null || followsLastSlowKey(queue))) {
             if (lastSlowKey != null) {
@@ -85,6 +100,22 @@ final class TimerQueueLimit {
             }
             lastSlowKey = queue.key;
             lastSlowKeyMillis = StorageKeys.getTimerTime(deferredTimers.first());
+        }
+    }
+
+    private double getBound(KeyQueue queue) {
+        return boundsByKey.getOrDefault(queue.key, (double) INITIAL_TIMER_COUNT);
+    }
+
+    private void doubleBound(KeyQueue queue) {
+        double bound = 2 * getBound(queue);
+        boundsByKey.remove(queue.key);
+        boundsByKey.put(queue.key, bound);
+        deferredKeys.add(queue.key);
+        if (boundsByKey.size() > MAX_BOUND_COUNT) {
+            OperatorKey oldestKey = boundsByKey.keySet().iterator().next();
+            boundsByKey.remove(oldestKey);
+            deferredKeys.remove(oldestKey);
         }
     }
 

@@ -7,6 +7,7 @@ import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.exchange.Exchange;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Polls the source partitions of one task, and tracks their offsets and watermarks. */
@@ -127,7 +129,9 @@ public final class SourceDriver {
 
     /** Reads from the next source of the flow that has records. Returns false if none has. */
     public boolean pollRecords(int flowIndex, int maxRecordCount) {
-        outboxTarget.setWriter(epoch.getOutbox());
+        ByteWriter outbox = epoch.getOutbox();
+        LongSupplier producedBytes = () -> outboxTarget.getTotalRoutedBytes() + outbox.getSize();
+        outboxTarget.setWriter(outbox);
         // The clock may have stepped back.
         maxEventTimeMillis = Long.MIN_VALUE;
         for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
@@ -135,8 +139,12 @@ public final class SourceDriver {
             nextInputIndex = (nextInputIndex + 1) % inputs.size();
 
             currentInput = input;
+            if (input.flowIndex != flowIndex) {
+                continue;
+            }
             int polledCount =
-                    input.flowIndex != flowIndex ? 0 : input.getReader().pollRecords(input, maxRecordCount);
+                    input.getReader().pollRecords(input, input.pollBudget.startPoll(maxRecordCount, producedBytes));
+            input.pollBudget.finishPoll(polledCount);
             if (polledCount > 0) {
                 recordCount += polledCount;
                 return true;

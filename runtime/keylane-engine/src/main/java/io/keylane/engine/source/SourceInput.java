@@ -30,6 +30,8 @@ final class SourceInput implements SourceOutput<Object> {
 
     volatile @Nullable SourceReader<Object> reader;
 
+    final PollBudget pollBudget = new PollBudget();
+
     private final Output<Object> output;
     private final SourceDriver.RejectionHandler rejectionHandler;
     private final Runnable onSkippedRecord;
@@ -98,6 +100,11 @@ final class SourceInput implements SourceOutput<Object> {
             }
         }
         advanceOffset(partition, offset + 1);
+    }
+
+    @Override
+    public boolean isFull() {
+        return pollBudget.isFull();
     }
 
     @Override

@@ -25,6 +25,7 @@ public final class InputLog<T> implements Source<T> {
     private final BitSet withheldPartitions = new BitSet();
     private boolean startsAtEnd;
     private boolean areEndOffsetsCurrent = true;
+    private boolean checksFullOutput;
     private long replayCount;
     private long responseCount = -1;
     private long[] frozenEndOffsets = {};
@@ -144,6 +145,11 @@ public final class InputLog<T> implements Source<T> {
         responseCount = count;
     }
 
+    /** Makes readers end a poll when their output is full, which a custom source need not do. */
+    public void setChecksFullOutput(boolean checks) {
+        checksFullOutput = checks;
+    }
+
     public void setEndOffsetsCurrent(boolean areCurrent) {
         areEndOffsetsCurrent = areCurrent;
     }
@@ -199,6 +205,7 @@ public final class InputLog<T> implements Source<T> {
                 int index = (firstIndex + step) % offsets.length;
                 int partition = partitionIndexes[index];
                 while (recordCount < maxRecordCount
+                        && !(checksFullOutput && output.isFull())
                         && !withheldPartitions.get(partition)
                         && offsets[index] < getEndOffset(partition)) {
                     long offset = offsets[index]++;

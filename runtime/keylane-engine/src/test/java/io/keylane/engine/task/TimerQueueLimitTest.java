@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimerQueueLimitTest {
     private static final MapState<String, String> MAP = MapState.declare("map", Serializers.STRING, Serializers.STRING);
@@ -47,6 +48,35 @@ class TimerQueueLimitTest {
 
         assertThat(Duration.ofNanos(scenario.cluster.simulation.getNanos() - startNanos))
                 .isLessThan(Duration.ofSeconds(10));
+    }
+
+    @ParameterizedTest(name = "slowTimerMillis={0}")
+    @ValueSource(longs = {1000, 1001})
+    void keepsBoundOfFastKeyFromSlowKey(long slowTimerMillis) {
+        LambdaFunction<String> function = new LambdaFunction<>(
+                List.of(MAP),
+                (event, reader) -> context -> IntStream.range(0, Integer.parseInt(event.text()))
+                        .forEach(index -> context.setTimer(
+                                event.key().equals("fast") ? 1000 : slowTimerMillis, event.key() + index)),
+                (timer, reader) -> {
+                    reader.read(MAP, timer.tag());
+                    return context -> {
+                        if (timer.tag().startsWith("slow")) {
+                            context.read(MAP, "dependent " + firedCount++);
+                            context.continueWith(next -> next.emit("fired"));
+                        }
+                    };
+                });
+        TaskScenario scenario =
+                new TaskScenario(function, TaskScenario.DEFAULT_LIMITS, TaskTiming.DEFAULT.withReadNanos(READ_NANOS));
+        scenario.sendEvent("fast", 0, "5000");
+        scenario.sendEvent("slow", 0, "1000");
+        scenario.commitInput();
+
+        scenario.sendEvent("other", 1_000_000, "0");
+        scenario.runUntil(() -> !scenario.outputs.isEmpty());
+
+        assertThat(scenario.outputs).as("the timers of one checkpoint").hasSizeLessThan(150);
     }
 
     /** The fast processing-time timers raise their bound, so that hundreds of slow ones are queued. */
