@@ -7,7 +7,6 @@ import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.exchange.Exchange;
@@ -129,9 +128,9 @@ public final class SourceDriver {
 
     /** Reads from the next source of the flow that has records. Returns false if none has. */
     public boolean pollRecords(int flowIndex, int maxRecordCount) {
-        ByteWriter outbox = epoch.getOutbox();
-        LongSupplier producedBytes = () -> outboxTarget.getTotalRoutedBytes() + outbox.getSize();
-        outboxTarget.setWriter(outbox);
+        LongSupplier producedBytes =
+                () -> outboxTarget.getTotalRoutedBytes() + epoch.getOutbox().getSize();
+        outboxTarget.setWriter(epoch.getOutbox());
         // The clock may have stepped back.
         maxEventTimeMillis = Long.MIN_VALUE;
         for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
