@@ -1,11 +1,19 @@
 package io.keylane.storage;
 
 import static io.keylane.protocol.CheckpointId.INITIAL;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
+import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.StorageMessage.OutboxResponse;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.SegmentsMissing;
+import io.keylane.storage.testing.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +54,63 @@ final class SegmentPartTest {
         cluster.restartNode("a");
 
         verifyEntries(retried);
+    }
+
+    @Test
+    void servesAndCopiesOutboxInPartsAcrossRestarts() {
+        List<String> parts = IntStream.range(0, 40)
+                .mapToObj(index -> "%300d".formatted(index))
+                .toList();
+        List<Integer> pageSizes = new ArrayList<>();
+        List<OutboxRange> copiedRanges = new ArrayList<>();
+        cluster.simulation.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (message instanceof OutboxResponse page) {
+                pageSizes.add(page.outboxes().size());
+            } else if (message instanceof OutboxCopyResponse page) {
+                copiedRanges.addAll(page.ranges());
+            }
+            return message;
+        });
+        CheckpointId parent = INITIAL;
+        for (long epoch = 1; epoch <= 300; epoch++) {
+            CheckpointId checkpoint = new CheckpointId(1, epoch);
+            for (String nodeName : StorageCluster.REPLICAS) {
+                probe.sendSegments(
+                        nodeName,
+                        checkpoint,
+                        parent,
+                        List.of(StorageProbe.createSegment(0, Map.of("key", "value"), "")));
+            }
+            parent = checkpoint;
+            state.completed = checkpoint;
+            state.publishedEpoch = epoch;
+            cluster.runFor(20);
+        }
+        CheckpointId published = parent;
+        CheckpointId last = new CheckpointId(1, published.epoch() + 1);
+        for (int index = 0; index < parts.size(); index++) {
+            var part = new Segment(0, new byte[0], parts.get(index).getBytes(UTF_8), index, index + 1 < parts.size());
+            StorageCluster.REPLICAS.forEach(nodeName -> probe.sendPart(nodeName, last, published, part));
+        }
+        state.completed = last;
+        cluster.waitUntilHealthy();
+
+        // The logs are trimmed, so the node imports a snapshot, and then copies the outbox before it.
+        cluster.replaceDisk("c", new SimulatedDisk());
+        cluster.waitUntil(() -> copiedRanges.size() >= 10);
+        cluster.restartNode("c");
+        cluster.waitUntilHealthy();
+        cluster.restartNode("c");
+        cluster.waitUntilHealthy();
+
+        for (String nodeName : StorageCluster.REPLICAS) {
+            assertThat(probe.readOutboxes(nodeName, 0, published.epoch(), last))
+                    .isEqualTo(Map.of(last.epoch(), String.join("", parts)));
+        }
+        assertThat(pageSizes).containsOnly(1);
+        assertThat(copiedRanges)
+                .hasSizeBetween(parts.size(), parts.size() + 5)
+                .allMatch(range -> range.outboxes().size() == 1);
     }
 
     private void sendParts(String nodeName, CheckpointId checkpoint, int fromIndex, int toIndex) {

@@ -111,8 +111,15 @@ final class StorageProbe {
     void sendPart(String nodeName, CheckpointId checkpoint, CheckpointId parent, int partIndex, int partCount) {
         byte[] entries = createSegment(0, Map.of("key-" + partIndex, "value-" + checkpoint), "")
                 .entries();
-        var block =
-                SegmentBlock.wrapSegment(new Segment(0, entries, new byte[0], partIndex, partIndex + 1 < partCount));
+        sendPart(
+                nodeName,
+                checkpoint,
+                parent,
+                new Segment(0, entries, new byte[0], partIndex, partIndex + 1 < partCount));
+    }
+
+    void sendPart(String nodeName, CheckpointId checkpoint, CheckpointId parent, Segment part) {
+        var block = SegmentBlock.wrapSegment(part);
         process.getTransport()
                 .sendMessage(
                         nodeName,
@@ -195,12 +202,16 @@ final class StorageProbe {
     /** Returns the outboxes by epoch, or null if a page is refused or unanswered. */
     SortedMap<Long, String> readOutboxes(String nodeName, int shard, long afterEpoch, CheckpointId through) {
         SortedMap<Long, String> outboxes = new TreeMap<>();
+        int partIndex = 0;
         for (long epoch = afterEpoch; epoch < through.epoch(); ) {
-            OutboxRequest request = new OutboxRequest(getClient(), ++nextId, shard, epoch, through);
+            OutboxRequest request = new OutboxRequest(getClient(), ++nextId, shard, epoch, through, partIndex);
             if (!(exchangeMessages(nodeName, request) instanceof OutboxResponse page && page.status() == Status.OK)) {
                 return null;
             }
-            page.outboxes().forEach(outbox -> outboxes.put(outbox.epoch(), new String(outbox.bytes(), UTF_8)));
+            for (StorageMessage.Outbox outbox : page.outboxes()) {
+                outboxes.merge(outbox.epoch(), new String(outbox.bytes(), UTF_8), String::concat);
+                partIndex = outbox.hasMoreParts() ? outbox.partIndex() + 1 : 0;
+            }
             epoch = page.throughEpoch();
         }
         return outboxes;

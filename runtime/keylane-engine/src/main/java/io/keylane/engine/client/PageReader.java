@@ -3,7 +3,10 @@ package io.keylane.engine.client;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.StorageMessage;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -72,13 +75,10 @@ public final class PageReader {
                 }));
     }
 
-    /** Reads one page, with the parameters of {@link StorageMessage.OutboxRequest}. */
+    /** Reads one page, with the parameters of {@link StorageMessage.OutboxRequest}. It has only whole outboxes. */
     public void readOutboxes(
             int shard, long afterEpoch, CheckpointId through, Consumer<StorageMessage.OutboxResponse> callback) {
-        submitRequest(new PageRequest(
-                shard,
-                requestId -> new StorageMessage.OutboxRequest(context.client(), requestId, shard, afterEpoch, through),
-                response -> callback.accept((StorageMessage.OutboxResponse) response)));
+        readOutboxParts(shard, afterEpoch, through, new ArrayList<>(), callback);
     }
 
     /** Receives a scan or outbox response for the context's client, and ignores other messages. */
@@ -106,6 +106,50 @@ public final class PageReader {
     public void close() {
         isClosed = true;
         table.cancelTimer();
+    }
+
+    /** {@code parts} has the first parts of the outbox that follows {@code afterEpoch}. */
+    private void readOutboxParts(
+            int shard,
+            long afterEpoch,
+            CheckpointId through,
+            List<byte[]> parts,
+            Consumer<StorageMessage.OutboxResponse> callback) {
+        int firstPartIndex = parts.size();
+        submitRequest(new PageRequest(
+                shard,
+                requestId -> new StorageMessage.OutboxRequest(
+                        context.client(), requestId, shard, afterEpoch, through, firstPartIndex),
+                response -> {
+                    var page = (StorageMessage.OutboxResponse) response;
+                    List<StorageMessage.Outbox> outboxes = joinParts(parts, page.outboxes());
+                    if (page.throughEpoch() == afterEpoch && !parts.isEmpty()) {
+                        readOutboxParts(shard, afterEpoch, through, parts, callback);
+                    } else {
+                        callback.accept(new StorageMessage.OutboxResponse(
+                                page.client(), page.requestId(), page.status(), page.throughEpoch(), outboxes));
+                    }
+                }));
+    }
+
+    /** Returns the outboxes that {@code received} completes, and leaves the parts of an incomplete one in {@code parts}. */
+    private static List<StorageMessage.Outbox> joinParts(List<byte[]> parts, List<StorageMessage.Outbox> received) {
+        List<StorageMessage.Outbox> outboxes = new ArrayList<>();
+        for (StorageMessage.Outbox part : received) {
+            if (part.partIndex() != parts.size()) {
+                throw new IllegalStateException("The outbox of epoch=%d has partIndex=%d, expected %d"
+                        .formatted(part.epoch(), part.partIndex(), parts.size()));
+            }
+            parts.add(part.bytes());
+            if (!part.hasMoreParts()) {
+                ByteBuffer bytes = ByteBuffer.allocate(
+                        parts.stream().mapToInt(array -> array.length).sum());
+                parts.forEach(bytes::put);
+                parts.clear();
+                outboxes.add(new StorageMessage.Outbox(part.epoch(), bytes.array()));
+            }
+        }
+        return outboxes;
     }
 
     private void submitRequest(PageRequest request) {

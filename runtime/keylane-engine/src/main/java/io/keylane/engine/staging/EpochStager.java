@@ -189,7 +189,8 @@ public final class EpochStager {
     }
 
     private boolean isLarge(Segment segment) {
-        return segment.entries().length > context.settings().maxSegmentPartBytes();
+        return Math.max(segment.entries().length, segment.outbox().length)
+                > context.settings().maxSegmentPartBytes();
     }
 
     private SegmentBlock encodeBlock(List<Segment> segments) {

@@ -9,12 +9,14 @@ import java.util.stream.IntStream;
 /** A segment that is sent in parts. Each part is copied only when it is sent, and is not compressed. */
 final class LargeSegment {
     private final Segment segment;
+    private final int maxPartBytes;
 
-    /** The start of each part, and the end of the last. */
+    /** The start of each part of the entries, and the end of the last. */
     private final int[] offsets;
 
     LargeSegment(Segment segment, int maxPartBytes) {
         this.segment = segment;
+        this.maxPartBytes = maxPartBytes;
         byte[] entries = segment.entries();
         IntStream.Builder boundaries = IntStream.builder().add(0);
         for (int partStart = 0, offset = 0; offset < entries.length; ) {
@@ -32,10 +34,22 @@ final class LargeSegment {
         return segment.shard();
     }
 
+    /** The entries and the outbox both end in the last part, by which a node recognizes a segment that lacks either. */
     SegmentBlock createPart(int partIndex) {
-        byte[] entries = Arrays.copyOfRange(segment.entries(), offsets[partIndex], offsets[partIndex + 1]);
-        boolean hasMoreParts = partIndex + 2 < offsets.length;
-        byte[] outbox = hasMoreParts ? new byte[0] : segment.outbox();
-        return SegmentBlock.wrapSegment(new Segment(segment.shard(), entries, outbox, partIndex, hasMoreParts));
+        int entryPartCount = offsets.length - 1;
+        int outboxPartCount = (segment.outbox().length - 1) / maxPartBytes + 1;
+        int remainingCount = Math.max(entryPartCount, outboxPartCount) - partIndex;
+        int entryIndex = entryPartCount - remainingCount;
+        byte[] entries = entryIndex < 0
+                ? new byte[0]
+                : Arrays.copyOfRange(segment.entries(), offsets[entryIndex], offsets[entryIndex + 1]);
+        int outboxIndex = outboxPartCount - remainingCount;
+        byte[] outbox =
+                Arrays.copyOfRange(segment.outbox(), findOutboxOffset(outboxIndex), findOutboxOffset(outboxIndex + 1));
+        return SegmentBlock.wrapSegment(new Segment(segment.shard(), entries, outbox, partIndex, remainingCount > 1));
+    }
+
+    private int findOutboxOffset(int outboxIndex) {
+        return (int) Math.min(segment.outbox().length, (long) Math.max(0, outboxIndex) * maxPartBytes);
     }
 }

@@ -83,6 +83,29 @@ class EpochStagerTest {
     }
 
     @Test
+    void sendsOutboxAbovePartSizeInParts() {
+        fixture = new ClientFixture(1, ClientSettings.DEFAULT.withSegmentPartBytes(250));
+        byte[] outbox = createEntries(0, 1000);
+        byte[] entries = {1, 'k', 0};
+        List<StorageMessage.Segment> segments = IntStream.range(0, ClientFixture.SHARD_COUNT)
+                .mapToObj(shard -> new StorageMessage.Segment(shard, entries, shard == 0 ? outbox : new byte[0]))
+                .toList();
+
+        fixture.stager.stageEpoch(11, 0, segments, version -> {});
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        List<StorageMessage.Segment> parts = getStageRequests(0).stream()
+                .flatMap(request -> request.decodeSegments().stream())
+                .filter(segment -> segment.shard() == 0)
+                .toList();
+        ByteWriter joined = new ByteWriter();
+        parts.forEach(part -> joined.writeBytes(part.outbox()));
+        assertThat(parts).map(StorageMessage.Segment::hasMoreParts).containsExactly(true, true, true, false);
+        assertThat(parts).map(part -> part.entries().length).containsExactly(0, 0, 0, entries.length);
+        assertThat(joined.toByteArray()).isEqualTo(outbox);
+    }
+
+    @Test
     void waitsForSecondReplicaAndResendsOnlyToNodesWithoutAcknowledgment() {
         setStatus(Status.UNAVAILABLE, 1, 2);
         stageEpoch(11, 100);

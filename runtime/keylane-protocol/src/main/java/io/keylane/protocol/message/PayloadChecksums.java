@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
  */
 final class PayloadChecksums {
     private static final int SEGMENT_HEADER_BYTES = 3 * Integer.BYTES + 1;
+    private static final int OUTBOX_HEADER_BYTES = Long.BYTES + Integer.BYTES + 1;
     private static final int POSITION_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
 
     private PayloadChecksums() {}
@@ -33,8 +34,12 @@ final class PayloadChecksums {
         return computeChecksum(fields.array());
     }
 
-    static int computeForOutbox(long epoch, byte[] bytes) {
-        return computeChecksum(ByteBuffer.allocate(Long.BYTES).putLong(epoch).array(), bytes);
+    static int computeForOutbox(long epoch, byte[] bytes, int partIndex, boolean hasMoreParts) {
+        ByteBuffer header = ByteBuffer.allocate(OUTBOX_HEADER_BYTES)
+                .putLong(epoch)
+                .putInt(partIndex)
+                .put((byte) (hasMoreParts ? 1 : 0));
+        return computeChecksum(header.array(), bytes);
     }
 
     private static int computeChecksum(byte[]... arrays) {

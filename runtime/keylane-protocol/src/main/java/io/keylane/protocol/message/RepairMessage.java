@@ -131,11 +131,24 @@ public sealed interface RepairMessage extends Message {
     record SnapshotRenewal(int jobId, long requestId, JobProgress progress, int[] shards) implements RepairMessage {}
 
     /**
-     * The non-empty outboxes of the committed epochs in {@code (afterEpoch, throughEpoch]}, in ascending order.
+     * The non-empty outboxes of the committed epochs in {@code (afterEpoch, throughEpoch]}, in ascending order. The
+     * last parts of that of {@code afterEpoch} may precede them, and the parts that the requester has are omitted.
      *
      * @param position the requester's committed checkpoint, at or after {@code throughEpoch}
+     * @param firstCopiedPartIndex in a request, the first part of {@code throughEpoch} that the requester has, or 0 if it has none
      */
-    record OutboxRange(int shard, CheckpointId position, long afterEpoch, long throughEpoch, List<Outbox> outboxes) {}
+    record OutboxRange(
+            int shard,
+            CheckpointId position,
+            long afterEpoch,
+            long throughEpoch,
+            List<Outbox> outboxes,
+            int firstCopiedPartIndex) {
+        public OutboxRange(
+                int shard, CheckpointId position, long afterEpoch, long throughEpoch, List<Outbox> outboxes) {
+            this(shard, position, afterEpoch, throughEpoch, outboxes, 0);
+        }
+    }
 
     /** Asks for the unpublished outboxes that precede an imported snapshot. Its ranges have no outboxes. */
     record OutboxCopyRequest(

@@ -29,7 +29,8 @@ public sealed interface StorageMessage extends Message {
      * @param entries puts and deletes in the format of {@code Entries}
      * @param outbox the task's output of the epoch if this is its lowest shard, otherwise empty; opaque to storage
      * @param partIndex a large segment is split between entries into parts, so that no node holds all of it in memory.
-     *     Each part is alone in its request and log record, and only the last one has the outbox.
+     *     Each part is alone in its request and log record, and the outbox is the concatenation of theirs. The last
+     *     part has entries if any part has, and likewise a piece of the outbox.
      * @param checksum the writer's, of all other components; a copy must keep it
      */
     record Segment(int shard, byte[] entries, byte[] outbox, int partIndex, boolean hasMoreParts, int checksum) {
@@ -220,8 +221,13 @@ public sealed interface StorageMessage extends Message {
     record ScanResponse(Client client, long requestId, Status status, byte[] entries, boolean isLast)
             implements StorageMessage {}
 
-    /** Reads the outboxes of {@code shard} in the epochs after {@code afterEpoch}, up to the committed {@code through}. */
-    record OutboxRequest(Client client, long requestId, int shard, long afterEpoch, CheckpointId through)
+    /**
+     * Reads the outboxes of {@code shard} in the epochs after {@code afterEpoch}, up to the committed {@code through}.
+     *
+     * @param firstPartIndex the parts of the first of these epochs that the client already has
+     */
+    record OutboxRequest(
+            Client client, long requestId, int shard, long afterEpoch, CheckpointId through, int firstPartIndex)
             implements StorageMessage {
         @Override
         public TrafficClass getTrafficClass() {
@@ -229,20 +235,29 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
-    /** A copy must keep {@code checksum}, which covers the other components. */
-    record Outbox(long epoch, byte[] bytes, int checksum) {
+    /** The outbox of a {@link Segment}, or of one part of it. A copy must keep {@code checksum}, which covers the other components. */
+    record Outbox(long epoch, byte[] bytes, int checksum, int partIndex, boolean hasMoreParts) {
         public Outbox(long epoch, byte[] bytes) {
-            this(epoch, bytes, PayloadChecksums.computeForOutbox(epoch, bytes));
+            this(epoch, bytes, 0, false);
+        }
+
+        public Outbox(long epoch, byte[] bytes, int partIndex, boolean hasMoreParts) {
+            this(
+                    epoch,
+                    bytes,
+                    PayloadChecksums.computeForOutbox(epoch, bytes, partIndex, hasMoreParts),
+                    partIndex,
+                    hasMoreParts);
         }
 
         public boolean isIntact() {
-            return checksum == PayloadChecksums.computeForOutbox(epoch, bytes);
+            return checksum == PayloadChecksums.computeForOutbox(epoch, bytes, partIndex, hasMoreParts);
         }
     }
 
     /**
-     * All non-empty outboxes in the requested epochs up to {@code throughEpoch}, in order. A replica that cannot prove
-     * that none is missing answers UNAVAILABLE.
+     * All non-empty outboxes in the requested epochs up to {@code throughEpoch}, in order, and then possibly the first
+     * parts of the next. A replica that cannot prove that none is missing answers UNAVAILABLE.
      */
     record OutboxResponse(Client client, long requestId, Status status, long throughEpoch, List<Outbox> outboxes)
             implements StorageMessage {

@@ -25,7 +25,7 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * Version 2 has the writer's checksum after each segment, each outbox and the position of a batch, and a part index for each
- * segment. The content of version 1 gets its checksums when it is read.
+ * segment and outbox. The content of version 1 gets its checksums when it is read.
  *
  * <p>The header's checksum also covers the file name and the record's offset. So recovery can search for the next record
  * after a damaged one, and misplaced or stale disk blocks are never taken for records.
@@ -118,8 +118,12 @@ final class LogCodec {
         writer.writeVarLong(segment.shard());
         writer.writeSizedBytes(segment.entries(), 0, segment.entries().length);
         writer.writeSizedBytes(segment.outbox(), 0, segment.outbox().length);
-        writer.writeVarLong(2L * segment.partIndex() + (segment.hasMoreParts() ? 1 : 0));
+        writePartField(writer, segment.partIndex(), segment.hasMoreParts());
         writer.writeInt(segment.checksum());
+    }
+
+    private static void writePartField(ByteWriter writer, int partIndex, boolean hasMoreParts) {
+        writer.writeVarLong(2L * partIndex + (hasMoreParts ? 1 : 0));
     }
 
     private static SegmentBatch readBatch(ByteReader reader, int version) {
@@ -146,7 +150,11 @@ final class LogCodec {
     private static Outbox readOutbox(ByteReader reader, int version) {
         long epoch = reader.readVarLong();
         byte[] bytes = reader.readSizedBytes();
-        return version == FIRST_FORMAT_VERSION ? new Outbox(epoch, bytes) : new Outbox(epoch, bytes, reader.readInt());
+        if (version == FIRST_FORMAT_VERSION) {
+            return new Outbox(epoch, bytes);
+        }
+        long partField = reader.readVarLong();
+        return new Outbox(epoch, bytes, reader.readInt(), (int) (partField / 2), partField % 2 != 0);
     }
 
     private static void writeRange(ByteWriter writer, OutboxRange range) {
@@ -157,6 +165,7 @@ final class LogCodec {
         writeList(writer, range.outboxes(), outbox -> {
             writer.writeVarLong(outbox.epoch());
             writer.writeSizedBytes(outbox.bytes(), 0, outbox.bytes().length);
+            writePartField(writer, outbox.partIndex(), outbox.hasMoreParts());
             writer.writeInt(outbox.checksum());
         });
     }

@@ -42,13 +42,13 @@ public final class LogReader {
         return null;
     }
 
-    public @Nullable Outbox readOutbox(LogEntry entry, int shard, long epoch) {
+    public @Nullable Outbox readOutbox(LogEntry entry, int shard, long epoch, int partIndex) {
         if (readRecord(entry) instanceof LogRecord.Outboxes outboxes) {
             return outboxes.ranges().stream()
                     .filter(range -> range.shard() == shard)
                     .map(OutboxRange::outboxes)
                     .flatMap(List::stream)
-                    .filter(outbox -> outbox.epoch() == epoch)
+                    .filter(outbox -> outbox.epoch() == epoch && outbox.partIndex() == partIndex)
                     .findFirst()
                     .orElse(null);
         }
@@ -57,7 +57,7 @@ public final class LogReader {
             return null;
         }
         // The outbox gets its checksum first, so that no byte is ever without one.
-        Outbox outbox = new Outbox(epoch, segment.outbox());
+        Outbox outbox = new Outbox(epoch, segment.outbox(), segment.partIndex(), segment.hasMoreParts());
         return segment.isIntact() ? outbox : null;
     }
 

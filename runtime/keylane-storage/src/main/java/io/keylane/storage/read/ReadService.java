@@ -82,6 +82,7 @@ public final class ReadService {
         OutboxPage page = OutboxPage.selectOldest(
                 shard,
                 request.afterEpoch(),
+                request.firstPartIndex(),
                 request.through().epoch(),
                 context.getSettings().reads().responseBytes());
         OutboxPage.readPages(context, job, List.of(page), () -> {

@@ -200,7 +200,8 @@ final class LogClient {
                         shard.getCommitted(),
                         job.getProgress().getPublishedEpoch(),
                         shard.getHistory().getOutboxFloorEpoch(),
-                        List.of()))
+                        List.of(),
+                        shard.getHistory().getFirstCopiedPartIndex()))
                 .toList();
         return new OutboxCopyRequest(
                 job.getJobId(),

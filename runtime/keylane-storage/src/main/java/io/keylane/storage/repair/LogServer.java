@@ -106,7 +106,8 @@ final class LogServer {
             if (remainingBytes > 0 && shard != null && shard.getCommitted().epoch() >= range.throughEpoch()) {
                 long afterEpoch =
                         Math.max(range.afterEpoch(), shard.getHistory().getOutboxFloorEpoch());
-                OutboxPage page = OutboxPage.selectNewest(shard, afterEpoch, range.throughEpoch(), remainingBytes);
+                OutboxPage page = OutboxPage.selectNewest(
+                        shard, afterEpoch, range.throughEpoch(), range.firstCopiedPartIndex(), remainingBytes);
                 remainingBytes -= page.getRecordBytes();
                 pages.add(page);
                 positions.add(range.position());

@@ -7,7 +7,7 @@ import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayList;
 import java.util.List;
 
-/** All outboxes of one shard in {@code (afterEpoch, throughEpoch]}, a range that is cut to a size limit. */
+/** All outboxes of one shard in {@code (afterEpoch, throughEpoch]}, a range that is cut to a size limit. A cut within an outbox leaves some of its parts just outside the range. */
 public final class OutboxPage {
     private final ShardReplica shard;
     private final long afterEpoch;
@@ -15,36 +15,48 @@ public final class OutboxPage {
     private final List<OutboxLocation> locations;
     private final List<Outbox> outboxes = new ArrayList<>();
 
-    private OutboxPage(ShardReplica shard, long afterEpoch, long throughEpoch) {
+    private OutboxPage(ShardReplica shard, long afterEpoch, long throughEpoch, List<OutboxLocation> locations) {
         this.shard = shard;
         this.afterEpoch = afterEpoch;
         this.throughEpoch = throughEpoch;
-        this.locations = shard.getHistory().findOutboxes(afterEpoch, throughEpoch);
+        this.locations = List.copyOf(locations);
     }
 
-    /** Selects the start of the range. */
-    public static OutboxPage selectOldest(ShardReplica shard, long afterEpoch, long throughEpoch, long maxBytes) {
+    /** Selects the start of the range, whose first epoch starts at {@code firstPartIndex}. */
+    public static OutboxPage selectOldest(
+            ShardReplica shard, long afterEpoch, int firstPartIndex, long throughEpoch, long maxBytes) {
+        List<OutboxLocation> locations = shard.getHistory().findOutboxes(afterEpoch, throughEpoch).stream()
+                .filter(location -> location.epoch() > afterEpoch + 1 || location.partIndex() >= firstPartIndex)
+                .toList();
         long byteCount = 0;
-        for (OutboxLocation location : shard.getHistory().findOutboxes(afterEpoch, throughEpoch)) {
+        for (int index = 0; index < locations.size(); index++) {
             if (byteCount >= maxBytes) {
-                return new OutboxPage(shard, afterEpoch, location.epoch() - 1);
-            }
-            byteCount += location.entry().getLength();
-        }
-        return new OutboxPage(shard, afterEpoch, throughEpoch);
-    }
-
-    /** Selects the end of the range. */
-    public static OutboxPage selectNewest(ShardReplica shard, long afterEpoch, long throughEpoch, long maxBytes) {
-        List<OutboxLocation> locations = shard.getHistory().findOutboxes(afterEpoch, throughEpoch);
-        long byteCount = 0;
-        for (int index = locations.size() - 1; index >= 0; index--) {
-            if (byteCount >= maxBytes) {
-                return new OutboxPage(shard, locations.get(index).epoch(), throughEpoch);
+                return new OutboxPage(shard, afterEpoch, locations.get(index).epoch() - 1, locations.subList(0, index));
             }
             byteCount += locations.get(index).entry().getLength();
         }
-        return new OutboxPage(shard, afterEpoch, throughEpoch);
+        return new OutboxPage(shard, afterEpoch, throughEpoch, locations);
+    }
+
+    /** Selects the end of the range, whose last epoch ends before {@code endPartIndex} unless that is 0. */
+    public static OutboxPage selectNewest(
+            ShardReplica shard, long afterEpoch, long throughEpoch, int endPartIndex, long maxBytes) {
+        List<OutboxLocation> locations = shard.getHistory().findOutboxes(afterEpoch, throughEpoch).stream()
+                .filter(location ->
+                        location.epoch() < throughEpoch || endPartIndex == 0 || location.partIndex() < endPartIndex)
+                .toList();
+        long byteCount = 0;
+        for (int index = locations.size() - 1; index >= 0; index--) {
+            if (byteCount >= maxBytes) {
+                return new OutboxPage(
+                        shard,
+                        locations.get(index).epoch(),
+                        throughEpoch,
+                        locations.subList(index + 1, locations.size()));
+            }
+            byteCount += locations.get(index).entry().getLength();
+        }
+        return new OutboxPage(shard, afterEpoch, throughEpoch, locations);
     }
 
     /**
@@ -90,7 +102,8 @@ public final class OutboxPage {
 
     private void readOutboxes(LogReader reader) {
         for (OutboxLocation location : locations) {
-            Outbox outbox = reader.readOutbox(location.entry(), shard.getIndex(), location.epoch());
+            Outbox outbox =
+                    reader.readOutbox(location.entry(), shard.getIndex(), location.epoch(), location.partIndex());
             if (outbox == null) {
                 return;
             }

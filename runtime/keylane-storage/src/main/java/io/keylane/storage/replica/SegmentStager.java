@@ -322,9 +322,10 @@ public final class SegmentStager {
 
         for (Segment segment : segments) {
             if (segment.partIndex() < 0
-                    || (segment.isPart() && (segments.size() > 1 || segment.entries().length == 0))) {
+                    || (segment.isPart()
+                            && (segments.size() > 1 || segment.entries().length + segment.outbox().length == 0))) {
                 throw new MalformedBytesException(
-                        "partIndex=%d of shard=%d must have entries, and be alone in its request"
+                        "partIndex=%d of shard=%d must have entries or output, and be alone in its request"
                                 .formatted(segment.partIndex(), segment.shard()));
             }
             for (int offset = 0; offset < segment.entries().length; entryCount++) {

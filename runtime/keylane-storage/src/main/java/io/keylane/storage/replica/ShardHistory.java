@@ -2,6 +2,7 @@ package io.keylane.storage.replica;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.storage.log.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -9,10 +10,13 @@ import java.util.List;
 /**
  * The part of one shard's chain that the log provably holds: each segment after {@code segmentFloorEpoch} and each
  * outbox after {@code outboxFloorEpoch}, up to {@code tip}. A segment that does not continue the chain raises both.
+ *
+ * <p>A repair copies outboxes from the newest part to the oldest, so the history may also have the last parts of the outbox of
+ * {@code outboxFloorEpoch}.
  */
 public final class ShardHistory {
-    /** A non-empty outbox. */
-    public record OutboxLocation(long epoch, LogEntry entry) {}
+    /** A non-empty outbox, or one part of the segment that has it. */
+    public record OutboxLocation(long epoch, int partIndex, LogEntry entry) {}
 
     private final ArrayDeque<OutboxLocation> outboxes = new ArrayDeque<>(1);
     private CheckpointId tip = CheckpointId.INITIAL;
@@ -31,6 +35,12 @@ public final class ShardHistory {
 
     public long getOutboxFloorEpoch() {
         return outboxFloorEpoch;
+    }
+
+    /** Returns the first part of the outbox of {@code outboxFloorEpoch} that a repair has copied, or 0 if there is none. */
+    public int getFirstCopiedPartIndex() {
+        OutboxLocation first = outboxes.peekFirst();
+        return first != null && first.epoch == outboxFloorEpoch ? first.partIndex : 0;
     }
 
     /** Returns false for the records of an earlier chain of the shard, and for those beyond a gap. */
@@ -59,7 +69,9 @@ public final class ShardHistory {
             attemptParent = parent;
         }
         if (hasOutbox) {
-            outboxes.addLast(new OutboxLocation(checkpoint.epoch(), entry));
+            earlierParts.forEach(
+                    part -> outboxes.addLast(new OutboxLocation(checkpoint.epoch(), part.getPartIndex(), part)));
+            outboxes.addLast(new OutboxLocation(checkpoint.epoch(), earlierParts.size(), entry));
         }
         tip = checkpoint;
     }
@@ -75,13 +87,20 @@ public final class ShardHistory {
 
     /** Returns whether {@code range} ends exactly where the known outboxes start. */
     public boolean isAdjacent(OutboxRange range) {
-        return range.throughEpoch() == outboxFloorEpoch && range.afterEpoch() < outboxFloorEpoch;
+        Outbox last = range.outboxes().isEmpty()
+                ? null
+                : range.outboxes().get(range.outboxes().size() - 1);
+        int nextPartIndex = last != null && last.hasMoreParts() ? last.partIndex() + 1 : 0;
+        return range.throughEpoch() == outboxFloorEpoch
+                && (range.afterEpoch() < outboxFloorEpoch || last != null)
+                && nextPartIndex == getFirstCopiedPartIndex();
     }
 
     void prependOutboxes(OutboxRange range, LogEntry entry) {
         if (isAdjacent(range)) {
             for (int index = range.outboxes().size() - 1; index >= 0; index--) {
-                outboxes.addFirst(new OutboxLocation(range.outboxes().get(index).epoch(), entry));
+                Outbox outbox = range.outboxes().get(index);
+                outboxes.addFirst(new OutboxLocation(outbox.epoch(), outbox.partIndex(), entry));
             }
             outboxFloorEpoch = range.afterEpoch();
         }

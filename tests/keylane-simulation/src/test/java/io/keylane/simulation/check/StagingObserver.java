@@ -11,6 +11,7 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
+import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
 public final class StagingObserver {
     private record Replica(String nodeName, int shard) {}
 
+    private record SegmentId(CheckpointId checkpoint, int shard) {}
+
+    private final Map<SegmentId, Map<Integer, byte[]>> outboxParts = new HashMap<>();
     private final NavigableMap<CheckpointId, Map<Integer, byte[]>> outboxes = new TreeMap<>();
     private final Map<Replica, CheckpointId> acknowledged = new HashMap<>();
     private final Map<CheckpointId, Integer> stagingIndexes = new HashMap<>();
@@ -50,6 +54,7 @@ public final class StagingObserver {
     /** Starts again for a job that replaces the observed one. */
     void forgetSegments() {
         outboxes.clear();
+        outboxParts.clear();
         acknowledged.clear();
         stagingIndexes.clear();
         stagedCountsAtSync.clear();
@@ -59,10 +64,21 @@ public final class StagingObserver {
         stagingIndexes.putIfAbsent(request.checkpoint(), stagingIndexes.size());
         Map<Integer, byte[]> shardOutboxes = outboxes.computeIfAbsent(request.checkpoint(), unused -> new TreeMap<>());
         for (Segment segment : request.decodeSegments()) {
+            byte[] outbox = segment.isPart() ? joinParts(request.checkpoint(), segment) : segment.outbox();
             if (!segment.hasMoreParts()) {
-                shardOutboxes.put(segment.shard(), OutboxCodec.decodeOutbox(segment.outbox()));
+                shardOutboxes.put(segment.shard(), OutboxCodec.decodeOutbox(outbox));
             }
         }
+    }
+
+    /** Adds {@code part}, and returns the outbox as far as it has been sent. */
+    private byte[] joinParts(CheckpointId checkpoint, Segment part) {
+        Map<Integer, byte[]> parts =
+                outboxParts.computeIfAbsent(new SegmentId(checkpoint, part.shard()), unused -> new TreeMap<>());
+        parts.put(part.partIndex(), part.outbox());
+        ByteArrayOutputStream outbox = new ByteArrayOutputStream();
+        parts.values().forEach(outbox::writeBytes);
+        return outbox.toByteArray();
     }
 
     void recordResponse(String nodeName, StageResponse response) {
