@@ -20,4 +20,4 @@ With each step disabled in turn, `SegmentPartTest` failed for the chain and for 
 On real processes with `-Xmx384m`, 17 entries of 15 MiB survived a restart of all nodes, and 250,000 entries of 1 kB were repaired from a log.
 
 **Cost.** Such a segment is not compressed on the network, and the store writes it twice. A dropped part is sent again with its successors. Not measured.
-A task's output of one epoch is not split, and a large record that 0.2.0 has logged still needs the heap that wrote it.
+[The outbox](bug-runtime-1-outbox-exhausts-storage-heap.md) was split later. A large record that 0.2.0 has logged still needs the heap that wrote it.
