@@ -2,9 +2,11 @@ package io.keylane.launcher.local;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.keylane.launcher.process.NodeConfiguration;
+import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
+import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.ConfigurationFile;
 import java.io.IOException;
 import java.io.Reader;
@@ -102,13 +104,47 @@ public final class ClusterDirectory {
                 throw new StartupException("%s has format_version=%d, expected 1 to %d"
                         .formatted(getManifestFile(), manifest.formatVersion(), ClusterManifest.FORMAT_VERSION));
             }
-            return manifest;
+            return relocateNodes(manifest);
         } catch (JacksonException exception) {
             throw new StartupException(
                     "%s is malformed: %s".formatted(getManifestFile(), exception.getOriginalMessage()), exception);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** The manifest of a directory that was copied or moved has the former paths, and in a copy the original's processes. */
+    private ClusterManifest relocateNodes(ClusterManifest manifest) throws IOException {
+        Path formerRoot = Path.of(manifest.nodes().get(0).dataDirectory()).resolveSibling("");
+        if (isRoot(formerRoot)) {
+            return manifest;
+        }
+        boolean isCopy = new ClusterDirectory(formerRoot).hasManifest();
+        return manifest.withNodes(manifest.nodes().stream()
+                .map(node -> node.withFiles(getDataDirectory(node.name()), getLogFile(node.name())))
+                .map(node -> isCopy ? node.withProcess(new ProcessIdentity(0, "")) : node)
+                .toList());
+    }
+
+    /** Makes the settings of {@code nodes} name this directory, if it was copied or moved. Requires the lock. */
+    void relocateSettings(List<LocalNode> nodes) throws IOException {
+        for (LocalNode node : nodes) {
+            Map<String, String> settings = readSettings(node.name());
+            String dataDirectory = settings.get(CommonSettings.DATA_DIRECTORY.name());
+            if (dataDirectory == null || !isRoot(Path.of(dataDirectory).resolveSibling(""))) {
+                settings.put(
+                        CommonSettings.DATA_DIRECTORY.name(),
+                        getDataDirectory(node.name()).toString());
+                settings.put(
+                        CommonSettings.SECURITY_DIRECTORY.name(),
+                        getSecurityDirectory().toString());
+                writeSettings(node.name(), settings);
+            }
+        }
+    }
+
+    private boolean isRoot(Path path) throws IOException {
+        return path.equals(root) || (Files.exists(path) && Files.isSameFile(path, root));
     }
 
     void writeManifest(ClusterManifest manifest) throws IOException {

@@ -53,7 +53,11 @@ public final class ClusterMaintenance {
                 () -> {
                     ClusterManifest manifest = directory.readManifest();
                     // Another command may have begun to start the cluster before this one got the lock.
-                    return manifest.findLiveNodes().isEmpty() ? listStatefulNodes(manifest) : List.of();
+                    List<LocalNode> nodes =
+                            manifest.findLiveNodes().isEmpty() ? listStatefulNodes(manifest) : List.of();
+                    // Otherwise the command would reach the running original of a copied directory.
+                    nodes.forEach(LocalNode::requireFreePorts);
+                    return nodes;
                 },
                 nodes -> runAfterElection(nodes, operation));
     }

@@ -57,6 +57,11 @@ public record LocalNode(
         return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
     }
 
+    LocalNode withFiles(Path newDataDirectory, Path newLogFile) {
+        return new LocalNode(
+                name, role, pid, startTime, ports, newDataDirectory.toString(), newLogFile.toString(), jvmOptions);
+    }
+
     LocalNode withLogFile(Path file) {
         return new LocalNode(name, role, pid, startTime, ports, dataDirectory, file.toString(), jvmOptions);
     }

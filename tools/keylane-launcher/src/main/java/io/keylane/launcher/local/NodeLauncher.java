@@ -142,6 +142,7 @@ final class NodeLauncher {
         jvmOptions.addAll(node.jvmOptions());
 
         ClusterManifest manifest = directory.readManifest();
+        directory.relocateSettings(manifest.nodes());
         NodeConfiguration configuration = directory.describeNode(node);
         List<String> classPath = node.role() == Role.WORKER
                 ? manifest.getClassPath(WorkerConfiguration.getJobName(configuration.loadConfiguration()))

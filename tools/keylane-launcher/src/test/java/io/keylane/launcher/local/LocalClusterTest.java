@@ -10,6 +10,8 @@ import io.keylane.launcher.process.LoopbackPorts;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.admin.AdminJson;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code sleep} instead of nodes. */
 class LocalClusterTest {
@@ -68,6 +72,37 @@ class LocalClusterTest {
         removals.get(0).join();
         assertThat(second.isAlive()).isFalse();
         assertThat(cluster.listWorkers("job")).extracting(LocalNode::name).containsExactly("worker-0");
+    }
+
+    @ParameterizedTest(name = "isCopy={0}")
+    @ValueSource(booleans = {true, false})
+    void usesOnlyItsOwnFilesAndProcessesAfterCopyOrMove(boolean isCopy, @TempDir Path newRoot) throws IOException {
+        startProcess("storage-0");
+        Files.move(directory.getRoot().resolve("config"), newRoot.resolve("config"));
+        Files.copy(directory.getRoot().resolve("cluster.json"), newRoot.resolve("cluster.json"));
+        if (!isCopy) {
+            Files.delete(directory.getRoot().resolve("cluster.json"));
+        }
+        var relocated = new ClusterDirectory(newRoot);
+
+        ClusterManifest manifest = relocated.readManifest();
+        relocated.relocateSettings(manifest.nodes());
+
+        assertThat(manifest.findLiveNodes()).hasSize(isCopy ? 0 : 1);
+        assertThat(manifest.findNode("storage-0").dataDirectory())
+                .isEqualTo(newRoot.resolve("storage-0").toString());
+        assertThat(relocated.readSettings("storage-0").values())
+                .contains(newRoot.resolve("storage-0").toString())
+                .noneMatch(value -> value.contains(directory.getRoot().toString()));
+    }
+
+    @Test
+    void refusesCommandOnStoppedClusterWhosePortIsInUse() throws IOException {
+        int port = cluster.readManifest().findNode("coordinator-0").getPort();
+        try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            assertThatThrownBy(() -> cluster.createMaintenance().runWithoutWorkers(() -> listener))
+                    .hasMessageContaining("Port %d of coordinator-0 is in use", port);
+        }
     }
 
     @Test
