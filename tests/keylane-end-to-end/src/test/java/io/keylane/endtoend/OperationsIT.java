@@ -55,6 +55,9 @@ class OperationsIT extends FraudClusterFixture {
         startCluster(workload, "--restore", running.toString())
                 .requireFailure("after the savepoint", "--repeat-output");
         startCluster(workload, "--restore", successor.toString()).requireSuccess();
+        assertThat(cluster.createClient(null).listSavepoints(cluster.getJobName(cluster.findWorker(null))))
+                .extracting(location -> Path.of(location.path()).getFileName())
+                .containsExactly(successor.getFileName());
         producer.waitForReport();
         verifyOutput(workload);
         stopCluster();

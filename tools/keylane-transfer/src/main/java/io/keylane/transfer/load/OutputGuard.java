@@ -33,6 +33,16 @@ public interface OutputGuard {
         };
     }
 
+    /** Returns a guard that runs {@code action} once this one has finally passed. */
+    default OutputGuard withFinalAction(Runnable action) {
+        return (instanceId, isFinal) -> {
+            checkOutput(instanceId, isFinal);
+            if (isFinal) {
+                action.run();
+            }
+        };
+    }
+
     /** Refuses to replace a job that has processed input beyond {@code positions}. */
     static OutputGuard forbidRewind(ClusterClient client, JobGraph graph, List<SourcePosition> positions) {
         return (instanceId, isFinal) -> {

@@ -11,6 +11,7 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.StateImporter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +41,24 @@ public final class SavepointRestorer {
             OutputGuard guard = repeatsOutput
                     ? createRecordingGuard(client, graph, successionFactory)
                     : OutputGuard.continueOutput(client, graph, manifest.sourceOffsets(), successionFactory);
-            new RegisteredSavepoints(client, jobName)
-                    .registerSavepoint(directory, manifest.jobInstanceId(), manifest.checkpoint());
-            new StateImporter(client, jobName, graph, source, replacesJob, guard.withExistingOutput(graph))
-                    .importState();
+            // Erasures rewrite a listed savepoint, so a refused one must not be listed. None runs beside an unfinished
+            // restore.
+            OutputGuard registeringGuard = guard.withExistingOutput(graph)
+                    .withFinalAction(() -> registerSavepoint(client, jobName, directory, manifest));
+            new StateImporter(client, jobName, graph, source, replacesJob, registeringGuard).importState();
             return manifest;
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    private static void registerSavepoint(
+            ClusterClient client, String jobName, Path directory, SavepointManifest manifest) {
+        try {
+            new RegisteredSavepoints(client, jobName)
+                    .registerSavepoint(directory, manifest.jobInstanceId(), manifest.checkpoint());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 
