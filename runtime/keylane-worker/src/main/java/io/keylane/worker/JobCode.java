@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -42,6 +43,10 @@ import java.util.zip.ZipFile;
 public final class JobCode {
     /** The file in which a class path entry lists its jobs. */
     public static final String SERVICE_FILE = "META-INF/services/" + Job.class.getName();
+
+    private static final Pattern BUILD_METADATA = Pattern.compile(
+            "META-INF/(MANIFEST\\.MF|INDEX\\.LIST|maven/.*|SIG-[^/]*|[^/]*\\.(SF|RSA|DSA|EC))",
+            Pattern.CASE_INSENSITIVE);
 
     private JobCode() {}
 
@@ -180,10 +185,7 @@ public final class JobCode {
     }
 
     private static boolean isContent(ZipEntry file) {
-        return !file.isDirectory()
-                && (!file.getName().startsWith("META-INF/")
-                        || file.getName().startsWith("META-INF/services/")
-                        || file.getName().startsWith("META-INF/versions/"));
+        return !file.isDirectory() && !BUILD_METADATA.matcher(file.getName()).matches();
     }
 
     /** Only classes count: a directory may also hold a machine's configuration, or data. */

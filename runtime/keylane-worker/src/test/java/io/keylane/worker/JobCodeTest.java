@@ -12,6 +12,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobCodeTest {
     @TempDir
@@ -32,6 +34,16 @@ class JobCodeTest {
                         JobCode.computeHash(
                                 writeJar("d/job.jar", Map.of("Job.class", "1", "limit.txt", "2")), List.of(library)),
                         JobCode.computeHash(job, List.of(writeJar("e/library.jar", Map.of("Rule.class", "2")))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rules.txt,true", "spring/rules.SF,true", "maven/job/pom.properties,false", "SIGNER.RSA,false"})
+    void coversMetaInfExceptBuildMetadata(String name, boolean isCovered) throws IOException {
+        Path first = writeJar("first.jar", Map.of("META-INF/" + name, "1"));
+        Path second = writeJar("second.jar", Map.of("META-INF/" + name, "2"));
+
+        assertThat(JobCode.computeHash(first, List.of()).equals(JobCode.computeHash(second, List.of())))
+                .isNotEqualTo(isCovered);
     }
 
     @Test
