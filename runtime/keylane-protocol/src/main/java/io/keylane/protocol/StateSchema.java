@@ -83,7 +83,7 @@ public record StateSchema(
     }
 
     /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */
-    boolean hasFullHistory() {
+    public boolean hasFullHistory() {
         return ttlMillis != 0;
     }
 

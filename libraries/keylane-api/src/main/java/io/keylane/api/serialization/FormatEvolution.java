@@ -1,8 +1,11 @@
 package io.keylane.api.serialization;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,32 @@ public final class FormatEvolution {
         Layout previous = parseStructure(previousFormat);
         Layout declared = parseStructure(declaredFormat);
         return previous == null || declared == null ? null : findRenamedField(previous, declared, "");
+    }
+
+    /** Returns the path of a field of {@code storedFormat} that {@code declaredFormat} lacks, or null. */
+    public static @Nullable String findMissingField(String storedFormat, String declaredFormat) {
+        CompositeFormat storedComposite = CompositeFormat.parseFormat(storedFormat);
+        CompositeFormat declaredComposite = CompositeFormat.parseFormat(declaredFormat);
+        if (storedComposite != null && declaredComposite != null) {
+            List<String> storedParts = storedComposite.partFormats();
+            List<String> declaredParts = declaredComposite.partFormats();
+            return IntStream.range(0, Math.min(storedParts.size(), declaredParts.size()))
+                    .mapToObj(index -> findMissingField(storedParts.get(index), declaredParts.get(index)))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        }
+        Layout stored = parseStructure(storedFormat);
+        Layout declared = parseStructure(declaredFormat);
+        if (stored == null || declared == null) {
+            return null;
+        }
+        Set<String> declaredPaths = declared.listFieldPaths("");
+        return stored.listFieldPaths("").stream()
+                .filter(path -> !declaredPaths.contains(path))
+                .sorted()
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns whether {@code storedFormat} is {@code declaredFormat} as release 0.1.0 named it, without subtypes. */

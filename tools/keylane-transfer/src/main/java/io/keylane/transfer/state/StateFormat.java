@@ -94,6 +94,24 @@ public record StateFormat(
         return new StateFormat(stateId, schema, isDeclared, state, key, mapKey, value.withBase64Format(exportedFormat));
     }
 
+    /** Refuses a version of the job that would omit a state or field of the version that completed the checkpoint. */
+    static void requireAllFields(List<StateFormat> formats, StateCatalog stored) {
+        for (int stateId = 0; stateId < stored.schemas().size(); stateId++) {
+            StateSchema schema = stored.schemas().get(stateId);
+            StateFormat format = formats.get(stateId);
+            String field = FormatEvolution.findMissingField(schema.valueFormat(), format.schema.valueFormat());
+            boolean isStateMissing = !format.isDeclared && !schema.isRemoved() && schema.hasFullHistory();
+            if (isStateMissing || field != null) {
+                throw new StartupException(
+                        ("The job's classes lack %s'%s', which the checkpoint has. Pass the version that last ran as"
+                                        + " --class-path")
+                                .formatted(
+                                        isStateMissing ? "" : "field='%s' of ".formatted(field),
+                                        schema.state().isEmpty() ? schema.operator() : format.getName()));
+            }
+        }
+    }
+
     /** Refuses a version of the job that the coordinators would refuse. */
     public static void checkUpgrade(JobGraph graph, StateCatalog stored) {
         listFormats(graph, stored);

@@ -31,6 +31,7 @@ final class StateQuery {
         this.scanner = scanner;
         this.checkpoint = scanner.getCheckpoint();
         this.formats = StateFormat.listFormats(graph, checkpoint.catalog());
+        StateFormat.requireAllFields(formats, checkpoint.catalog());
         this.generator = generator;
     }
 

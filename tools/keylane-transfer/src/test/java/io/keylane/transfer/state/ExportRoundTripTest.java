@@ -191,6 +191,31 @@ class ExportRoundTripTest {
     }
 
     @Test
+    void refusesExportWithClassesThatLackStoredStateOrField() {
+        List<StateSchema> declared = StateSchema.describeGraph(graph);
+        StateSchema profile = declared.get(1);
+        var holds = new StateSchema("op", "holds", StateSchema.Kind.VALUE, profile.keyFormat(), "", "long");
+        var widerProfile = new StateSchema(
+                "op",
+                "profile",
+                StateSchema.Kind.VALUE,
+                profile.keyFormat(),
+                "",
+                profile.valueFormat().replaceFirst("\\(", "(limit:int,"));
+        var withState = new StateCatalog(List.of(holds));
+        var withField = new StateCatalog(List.of(widerProfile));
+
+        assertThatThrownBy(() -> requireAllFields(withState)).hasMessageContaining("lack 'op/holds'");
+        assertThatThrownBy(() -> requireAllFields(withField)).hasMessageContaining("field='limit' of 'op/profile'");
+        requireAllFields(withState.withSchemas(declared));
+        requireAllFields(withField.withSchemas(declared));
+    }
+
+    private void requireAllFields(StateCatalog stored) {
+        StateFormat.requireAllFields(StateFormat.listFormats(graph, stored), stored);
+    }
+
+    @Test
     void refusesBase64OfAnotherFormat() throws IOException {
         writeFile("a", "{'base64_formats':{'op/opaque':'long'}," + HEADER.substring(1));
         assertThatThrownBy(this::importAndRender).hasMessageContainingAll("op/opaque", "stored with format='long'");
