@@ -59,6 +59,7 @@ final class TopicEncoder {
 
     synchronized void setPartitionCounts(Map<String, Integer> newCountsByTarget) {
         countsByTarget = newCountsByTarget;
+        catalog.clearEncodedCounts(topic);
         target = createTarget(monitor.peekView());
     }
 
@@ -99,6 +100,7 @@ final class TopicEncoder {
                 current == null
                         ? settings.partitionCount()
                         : current.partitions().size());
+        catalog.addEncodedCount(topic, topicId, partitionCount);
         return new Target(view, topicId, new RecordPartitioner(topic, partitionCount, userPartitioner));
     }
 

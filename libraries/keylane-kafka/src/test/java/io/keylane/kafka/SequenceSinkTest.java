@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -161,6 +162,68 @@ class SequenceSinkTest extends BrokerFixture {
             assertThat(current.readProgress()).containsExactly(1);
             publishValues(current, 2, "b", "c");
             assertVisibleOutput(current, "other", "b", "c");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsOnlyAttemptWhileTopicIsMissing(boolean isTakeover) throws Exception {
+        try (StreamWriter former = startAttempt()) {
+            former.storeProgress(true);
+            try (AdminSession session = broker.openAdmin()) {
+                session.sendRequest(admin -> admin.deleteTopics(List.of(topic)).all());
+            }
+            KafkaCluster proxied = createClusterBuilder(broker.getProxy().getAddress())
+                    .setProperty("batch.size", "100")
+                    .build();
+            var monitor = SharedClients.forProperties(proxied.getProperties()).monitor;
+            while (monitor.getView().topics().containsKey(topic)) {
+                Thread.sleep(20);
+            }
+            try (StreamWriter writer = isTakeover ? openStream() : former) {
+                assertThatThrownBy(() -> publishValues(writer, 1, "a"))
+                        .isInstanceOf(KafkaException.class)
+                        .hasMessageContaining("'%s' does not exist", topic);
+            }
+        }
+        broker.createTopic(topic, TestOutput.SEQUENCE_CONFIG);
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(0);
+            publishValues(current, 1, "a");
+            assertVisibleOutput(current, "a");
+        }
+    }
+
+    @Test
+    void movesRecordsThatAttemptHasEncodedForDeletedTopicWithMorePartitions() throws Exception {
+        sink = KafkaSink.create(cluster, topic, (text, writer) -> {
+            writer.writeKey(text);
+            writer.writeValue(text);
+        });
+        sink.open();
+        addPartitions(sink, 4);
+        sink.setPartitionCounts(sink.discoverPartitionCounts());
+        String[] values = {"a", "b", "c", "d"};
+        List<byte[]> storedRecords = Stream.of(values)
+                .map(value -> {
+                    ByteWriter stored = new ByteWriter();
+                    sink.encodeRecord(value, stored);
+                    return stored.toByteArray();
+                })
+                .toList();
+        broker.recreateTopic(cluster, topic, 1);
+        broker.changeConfig(
+                new ConfigResource(ConfigResource.Type.TOPIC, topic), "message.timestamp.before.max.ms", "300000");
+        try (StreamWriter writer = openStream()) {
+            writer.startAttempt(new byte[1]);
+            writer.publishRecords(
+                    consumer -> storedRecords.forEach(stored -> consumer.accept(new ByteReader(stored))), new byte[1]);
+            assertVisibleOutput(writer, values);
+        }
+
+        sink.setPartitionCounts(sink.discoverPartitionCounts());
+        try (StreamWriter next = startAttempt()) {
+            assertThat(next.defersProgress()).isTrue();
         }
     }
 

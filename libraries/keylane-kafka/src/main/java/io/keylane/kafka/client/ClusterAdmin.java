@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -48,10 +49,21 @@ public final class ClusterAdmin {
 
     private final RetryLoop retries;
     private final BrokerClient client;
+    private final Function<String, RuntimeException> createMissingTopicException;
 
     public ClusterAdmin(RetryLoop retries) {
+        this(retries, ConnectorException::new);
+    }
+
+    private ClusterAdmin(RetryLoop retries, Function<String, RuntimeException> createMissingTopicException) {
         this.retries = retries;
         this.client = retries.getClient();
+        this.createMissingTopicException = createMissingTopicException;
+    }
+
+    /** A running job's output topic may be created again, so this one throws a {@link KafkaException} for a missing topic, which only ends the attempt. */
+    public static ClusterAdmin forOutputTopics(RetryLoop retries) {
+        return new ClusterAdmin(retries, KafkaException::new);
     }
 
     /** @throws ConnectorException if the topic does not exist */
@@ -63,7 +75,7 @@ public final class ClusterAdmin {
     public ClusterView.Topic describeTopic(String name, Predicate<ClusterView.Topic> isExpected) {
         ClusterView.Topic topic = findTopic(name, isExpected);
         if (topic == null) {
-            throw new ConnectorException("Kafka topic '%s' does not exist".formatted(name));
+            throw createMissingTopicException.apply("Kafka topic '%s' does not exist".formatted(name));
         }
         return topic;
     }

@@ -108,7 +108,7 @@ final class BatchSender {
     }
 
     private static void requirePartition(TopicPartition partition, Uuid topicId, RetryLoop retries) {
-        ClusterView.Topic topic = new ClusterAdmin(retries)
+        ClusterView.Topic topic = ClusterAdmin.forOutputTopics(retries)
                 .describeTopic(
                         partition.topic(),
                         current -> current.id().equals(topicId)

@@ -52,9 +52,12 @@ public record StreamConfig(
     /** Returns the settings of the output topics, after it has checked the durability of them and of the progress topic. */
     List<TopicSettings> readCheckedSettings(BrokerClient client) {
         var retries = new RetryLoop(client, "read the settings of the output topics", settings.maxBlockMillis());
-        catalog.getRecentSettings(retries, progressTopic).checkDurability(allowsUnsafeTopics);
+        catalog.getRecentSettings(new ClusterAdmin(retries), client.getView(), progressTopic)
+                .checkDurability(allowsUnsafeTopics);
         return topics.stream()
-                .map(topic -> catalog.getRecentSettings(retries, topic).checkDurability(allowsUnsafeTopics))
+                .map(topic -> catalog.getRecentSettings(ClusterAdmin.forOutputTopics(retries), client.getView(), topic)
+                        .checkDurability(allowsUnsafeTopics))
+                .map(catalog::restrictSequences)
                 .toList();
     }
 

@@ -196,7 +196,7 @@ public final class StreamProducer implements AutoCloseable {
     private RecordTarget createTarget() {
         return new RecordTarget(
                 getState(),
-                new ClusterAdmin(new RetryLoop(
+                ClusterAdmin.forOutputTopics(new RetryLoop(
                         data.client, "find an output topic", config.settings().maxBlockMillis())));
     }
 

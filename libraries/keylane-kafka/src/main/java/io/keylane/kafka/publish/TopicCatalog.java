@@ -4,10 +4,10 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
-import io.keylane.kafka.client.RetryLoop;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** The most recently read settings of the topics that this process writes in one cluster. Thread-safe. */
@@ -26,6 +26,9 @@ public final class TopicCatalog {
     private record Entry(TopicSettings settings, long readMillis) {}
 
     private final Map<String, Entry> entriesByTopic = new ConcurrentHashMap<>();
+
+    /** By topic and its id, the partition counts with which the current attempt has encoded records. */
+    private final Map<String, Map<Uuid, Integer>> encodedCountsByTopic = new ConcurrentHashMap<>();
 
     public TopicSettings readSettings(ClusterAdmin admin, String topic) {
         long readMillis = BrokerClient.getMonotonicMillis();
@@ -75,14 +78,34 @@ public final class TopicCatalog {
     }
 
     /** Reads the settings only if they are missing, old or those of a deleted topic. */
-    TopicSettings getRecentSettings(RetryLoop retries, String topic) {
+    TopicSettings getRecentSettings(ClusterAdmin admin, ClusterView view, String topic) {
         Entry entry = entriesByTopic.get(topic);
-        ClusterView.Topic current = retries.getClient().getView().topics().get(topic);
+        ClusterView.Topic current = view.topics().get(topic);
         return entry != null
                         && (current == null || current.id().equals(entry.settings.id()))
                         && BrokerClient.getMonotonicMillis() - entry.readMillis < MAX_AGE_MILLIS
                 ? entry.settings
-                : readSettings(new ClusterAdmin(retries), topic);
+                : readSettings(admin, topic);
+    }
+
+    /** Must precede the first record that is encoded with {@code partitionCount}. */
+    public void addEncodedCount(String topic, Uuid topicId, int partitionCount) {
+        encodedCountsByTopic
+                .computeIfAbsent(topic, unused -> new ConcurrentHashMap<>())
+                .put(topicId, partitionCount);
+    }
+
+    /** Must precede the first record of each attempt. */
+    public void clearEncodedCounts(String topic) {
+        encodedCountsByTopic.remove(topic);
+    }
+
+    /** Only a transaction can move the records that the attempt has encoded for a deleted topic with more partitions. */
+    TopicSettings restrictSequences(TopicSettings settings) {
+        boolean hasLargerPredecessor = encodedCountsByTopic.getOrDefault(settings.name(), Map.of()).entrySet().stream()
+                .anyMatch(
+                        count -> !count.getKey().equals(settings.id()) && count.getValue() > settings.partitionCount());
+        return hasLargerPredecessor ? settings.withSequenceProblem("it was recreated with fewer partitions") : settings;
     }
 
     /** Returns 1 for an unknown topic. */

@@ -31,6 +31,11 @@ public record TopicSettings(
     static final String EXPIRATION_CONFIG = "producer.id.expiration.ms";
     static final int SAFE_REPLICA_COUNT = 2;
 
+    TopicSettings withSequenceProblem(String problem) {
+        return new TopicSettings(
+                name, id, partitionCount, maxMessageBytes, isCompacted, minInSyncReplicas, durabilityProblem, problem);
+    }
+
     /** {@code expirationMillis} is the brokers' {@link #EXPIRATION_CONFIG}, or -1 if unknown. */
     static TopicSettings parseConfig(
             String name, ClusterView.Topic topic, Map<String, String> config, int brokerCount, long expirationMillis) {
