@@ -34,7 +34,8 @@ The dependencies of keys that were acknowledged in turn and have correct timesta
 which is right with correct clocks. Only there does a threshold remain: a head that is over 20 s ahead of its predecessor, or 2 minutes where [a move explains it](bug-clients-6-concurrent-key-reverses-other-keys.md), counts as misdated.
 
 **Cost.** A backlog beyond the windows is fetched twice, and its disordered parts three times. Nothing is emitted during the first pass, which each attempt repeats and which waits for open transactions. A job stops if `java.io.tmpdir` lacks the space for the index.
-The backlog of 2 million records below was read at 24,000 records/s, on three cores that also ran tests.
+The backlog of 2 million records below was read at 24,000 records/s, on three cores that also ran tests. On those, 2 million records in 64 partitions, whose keys moved 40 times, were merged in order
+at 21,000 records/s, and at 7,400 with runs of other records that were a day off, which put all of them into the index.
 
 ## What Kafka cannot tell
 
