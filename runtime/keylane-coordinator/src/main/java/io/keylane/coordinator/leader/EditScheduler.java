@@ -242,7 +242,8 @@ final class EditScheduler {
         } else {
             String reason = job == null || !storage.hasQuorumReported(job.placement())
                     ? "the storage nodes"
-                    : "job='%s' to publish its output up to checkpoint %s".formatted(jobName, job.getCompleted());
+                    : "job='%s' %s up to checkpoint %s"
+                            .formatted(jobName, EditReasons.UNPUBLISHED_OUTPUT, job.getCompleted());
             directive = createDirective(receiver.request, EditStatus.WAITING, reason);
         }
         context.sendMessage(receiver.nodeName, directive);

@@ -40,7 +40,7 @@ public final class ToolSession implements AutoCloseable {
                 access.securityDirectory(), access.isTlsEnabled(), loopFailure::completeExceptionally);
     }
 
-    /** Interrupts the job and runs {@code edit}, again if another attempt fences it. It waits up to {@code queueTimeout} for other edits. */
+    /** Interrupts the job and runs {@code edit}, again if another attempt fences it. It waits up to {@code queueTimeout} for other edits, and for the job's output. */
     public static <T> T runEdit(
             ClusterClient client, String jobName, Duration queueTimeout, ProgressReporter progress, Edit<T> edit)
             throws IOException {
@@ -83,7 +83,7 @@ public final class ToolSession implements AutoCloseable {
         return awaitGrant(step, timeout, timeout, waitReason, progress);
     }
 
-    /** Like {@link #awaitStep}, but {@code queueTimeout} applies while another editor has the job, and {@code timeout} starts after that. */
+    /** Like {@link #awaitStep}, but {@code queueTimeout} applies while another editor has the job or its output is unpublished, and {@code timeout} starts after that. */
     <T> T awaitGrant(
             CompletableFuture<T> step,
             Duration timeout,
@@ -98,7 +98,8 @@ public final class ToolSession implements AutoCloseable {
                 .join()) {
             String reason = waitReason.get();
             long nowNanos = System.nanoTime();
-            boolean isQueued = reason.equals(EditReasons.OTHER_EDITOR);
+            boolean isQueued =
+                    reason.equals(EditReasons.OTHER_EDITOR) || reason.contains(EditReasons.UNPUBLISHED_OUTPUT);
             queueEndNanos = isQueued ? nowNanos : queueEndNanos;
             Duration limit = isQueued ? queueTimeout : timeout;
             if (loopFailure.isDone()) {

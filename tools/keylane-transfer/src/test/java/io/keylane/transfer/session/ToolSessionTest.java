@@ -13,8 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ToolSessionTest {
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(1);
@@ -22,8 +23,11 @@ class ToolSessionTest {
 
     private final ProgressReporter progress = new ProgressReporter("Erasing");
 
-    @Test
-    void appliesQueueTimeoutOnlyWhileAnotherEditorHasJob(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {EditReasons.OTHER_EDITOR, "job='a' " + EditReasons.UNPUBLISHED_OUTPUT + " up to checkpoint 1-5"})
+    void appliesQueueTimeoutOnlyWhileAnotherEditorHasJobOrOutputIsUnpublished(
+            String waitReason, @TempDir Path directory) throws IOException {
         ClusterAuthority.createCluster(directory.resolve("security"));
         try (var session = new ToolSession(new ClusterAccess(directory.resolve("security"), false, List.of()))) {
             var grant = new CompletableFuture<String>();
@@ -36,7 +40,7 @@ class ToolSessionTest {
                         if (pollCount.incrementAndGet() == 3) {
                             grant.complete("granted");
                         }
-                        return EditReasons.OTHER_EDITOR;
+                        return waitReason;
                     },
                     progress);
             assertThat(result).isEqualTo("granted");
