@@ -19,4 +19,4 @@ A second version only kept such a coordinator out. The next restart of a peer th
 
 **Cost.** A restarted storage node serves its peers only after its first directive.
 
-**Left.** A directory that only an earlier release has written has no history id.
+**Left.** A directory that only an earlier release has written has no history id; see [admin-9](bug-admin-9-released-directory-of-other-history.md).

@@ -31,11 +31,14 @@ final class DataDirectory implements AutoCloseable {
 
     private static final String FORMER_FORMAT_VERSION = "1";
     private static final String VERSION_PROPERTY = "format-version";
+    private static final String ORIGIN_PROPERTY = "first-format-version";
     private static final String CHECKSUM_PREFIX = "crc32c=";
 
     private final FileChannel lockChannel;
+    private final boolean isFromEarlierRelease;
 
-    private DataDirectory(FileChannel lockChannel) {
+    private DataDirectory(FileChannel lockChannel, boolean isFromEarlierRelease) {
+        this.isFromEarlierRelease = isFromEarlierRelease;
         this.lockChannel = lockChannel;
     }
 
@@ -55,7 +58,7 @@ final class DataDirectory implements AutoCloseable {
                     throw new StartupException("Data directory %s is in use by another node".formatted(directory));
                 }
                 checkIdentity(directory, identity);
-                return new DataDirectory(channel);
+                return new DataDirectory(channel, identity.containsKey(ORIGIN_PROPERTY));
             } catch (IOException | RuntimeException exception) {
                 channel.close();
                 throw exception;
@@ -63,6 +66,11 @@ final class DataDirectory implements AutoCloseable {
         } catch (IOException exception) {
             throw new StartupException("Cannot use data directory %s: %s".formatted(directory, exception), exception);
         }
+    }
+
+    /** Returns whether a release before 0.3.0 has created the directory. */
+    boolean isFromEarlierRelease() {
+        return isFromEarlierRelease;
     }
 
     @Override
@@ -85,10 +93,11 @@ final class DataDirectory implements AutoCloseable {
         PrivateFiles.writeFile(file, appendChecksum(body.toString()));
     }
 
-    /** One intact copy of the identity restores the other. */
+    /** One intact copy of the identity restores the other. Adds the directory's origin to {@code expectedIdentity}. */
     private static void checkIdentity(Path directory, Map<String, String> expectedIdentity) throws IOException {
         List<Path> unusableCopies = new ArrayList<>();
         List<Path> formerCopies = new ArrayList<>();
+        String origin = "";
         for (String name : IDENTITY_COPIES) {
             Path file = directory.resolve(name);
             String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
@@ -98,11 +107,16 @@ final class DataDirectory implements AutoCloseable {
                 identity.load(new StringReader(body));
                 if (identity.replace(VERSION_PROPERTY, FORMER_FORMAT_VERSION, FORMAT_VERSION)) {
                     formerCopies.add(file);
+                    identity.setProperty(ORIGIN_PROPERTY, FORMER_FORMAT_VERSION);
                 }
                 compareIdentity(directory, identity, expectedIdentity);
+                origin = identity.getProperty(ORIGIN_PROPERTY, origin);
             } else {
                 unusableCopies.add(file);
             }
+        }
+        if (!origin.isEmpty()) {
+            expectedIdentity.put(ORIGIN_PROPERTY, origin);
         }
         if (unusableCopies.size() == IDENTITY_COPIES.size()
                 && unusableCopies.stream().anyMatch(Files::exists)) {

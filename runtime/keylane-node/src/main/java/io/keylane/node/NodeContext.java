@@ -25,6 +25,9 @@ public interface NodeContext {
     /** Returns the node's locked data directory, which is new or belongs to this cluster and node. */
     Path getDataDirectory();
 
+    /** Returns whether a release before 0.3.0 has created the data directory. */
+    boolean isDataFromEarlierRelease();
+
     /** Returns the three coordinators, whose endpoints are registered with the transport. */
     List<NodeEndpoint> getCoordinators();
 

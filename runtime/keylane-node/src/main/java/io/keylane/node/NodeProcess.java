@@ -39,6 +39,7 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
     private final Configuration configuration;
     private final Consumer<Throwable> failureHandler;
     private final NodeEnvironment environment;
+    private final boolean isDataFromEarlierRelease;
     private final String clusterId;
     private final AdminServer adminServer;
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -68,8 +69,10 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
             checkScope(tls.getScope(), endpoint.name(), role.getName());
         }
 
-        resources.push(
-                DataDirectory.open(getDataDirectory(), credentials.getClusterId(), role.getName(), endpoint.name()));
+        var dataDirectory =
+                DataDirectory.open(getDataDirectory(), credentials.getClusterId(), role.getName(), endpoint.name());
+        resources.push(dataDirectory);
+        isDataFromEarlierRelease = dataDirectory.isFromEarlierRelease();
         Duration pollInterval = role.isOnDataPath() ? configuration.get(CommonSettings.POLL_INTERVAL) : Duration.ZERO;
         environment = new NodeEnvironment(
                 endpoint,
@@ -181,6 +184,11 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
     @Override
     public Configuration getConfiguration() {
         return configuration;
+    }
+
+    @Override
+    public boolean isDataFromEarlierRelease() {
+        return isDataFromEarlierRelease;
     }
 
     @Override

@@ -335,11 +335,19 @@ class NodeProcessTest {
             Files.writeString(file, DataDirectory.appendChecksum(body));
         }
 
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (NodeProcess node = startNode()) {
+                assertThat(node.isDataFromEarlierRelease()).isTrue();
+            }
+            corruptIdentity(DataDirectory.IDENTITY_FILE);
+        }
         startNode().close();
 
         assertThat(dataFile).exists();
         for (String name : DataDirectory.IDENTITY_COPIES) {
-            assertThat(directory.resolve("data").resolve(name)).content().contains("format-version=2\n");
+            assertThat(directory.resolve("data").resolve(name))
+                    .content()
+                    .contains("format-version=2\n", "first-format-version=1\n");
         }
     }
 

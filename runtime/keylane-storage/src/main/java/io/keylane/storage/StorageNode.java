@@ -1,6 +1,7 @@
 package io.keylane.storage;
 
 import io.keylane.protocol.DiskUsage;
+import io.keylane.protocol.HistoryIds;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
@@ -35,6 +36,7 @@ import io.keylane.store.StoreException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +83,11 @@ public final class StorageNode implements MessageHandler {
     private String storeFailure = "";
     /** The last one that a leader has named, or 0. */
     private long leaderHistoryId;
+
+    private boolean hasHeardLeader;
+    private boolean isDirectoryFromEarlierRelease;
+    /** Whether that directory had jobs when it was last opened. */
+    private boolean hasJobsOfEarlierRelease;
 
     private int corruptionCount;
     private boolean isStopped;
@@ -140,6 +147,11 @@ public final class StorageNode implements MessageHandler {
         refusalHandler = handler;
     }
 
+    /** Declares that a release before 0.3.0 has created the directory. Must precede {@link #start}. */
+    public void markDataFromEarlierRelease() {
+        isDirectoryFromEarlierRelease = true;
+    }
+
     public void setLatencyProfile(LatencyProfile profile) {
         scheduler.setProfile(profile);
     }
@@ -155,6 +167,7 @@ public final class StorageNode implements MessageHandler {
     public void handleMessage(String senderName, Message message) {
         if (message instanceof StorageDirective directive) {
             reports.recordDirective(senderName);
+            hasHeardLeader = true;
             leaderHistoryId = directive.historyId() == 0 ? leaderHistoryId : directive.historyId();
         } else if (message instanceof BackupMessage.Backup backup
                 && backup.position().jobId() == 0) {
@@ -198,8 +211,24 @@ public final class StorageNode implements MessageHandler {
 
     /** Job ids repeat in each history, so data of an earlier one would pass for that of today's jobs. */
     private boolean isHistoryConfirmed() {
+        if (hasDataWithoutHistory()) {
+            return hasHeardLeader && !HistoryIds.excludesEarlierReleases(leaderHistoryId);
+        }
         long historyId = backups == null ? 0 : backups.getHistoryId();
         return historyId == 0 || historyId == leaderHistoryId;
+    }
+
+    private boolean hasDataWithoutHistory() {
+        return hasJobsOfEarlierRelease && backups != null && backups.getHistoryId() == 0;
+    }
+
+    private List<BackupMessage.BackupPosition> listBackupPositions() {
+        List<BackupMessage.BackupPosition> positions =
+                new ArrayList<>(backups == null ? List.of() : backups.listPositions());
+        if (hasDataWithoutHistory()) {
+            positions.add(HistoryIds.EARLIER_RELEASE);
+        }
+        return positions;
     }
 
     @Override
@@ -231,6 +260,7 @@ public final class StorageNode implements MessageHandler {
                 newContext.getLogLoop(), () -> recoverDisk(newContext, quarantinesStore), recovered -> {
                     List<JobReplica> jobs = recovered.jobs();
                     backups = recovered.backups();
+                    hasJobsOfEarlierRelease = isDirectoryFromEarlierRelease && !jobs.isEmpty();
                     measureDiskUsage(newContext);
                     LOGGER.info("Opened the store and the logs of {} jobs", jobs.size());
                     storeFailure = "";
@@ -324,7 +354,7 @@ public final class StorageNode implements MessageHandler {
                 (long) metrics.repairedBytes.count(),
                 service == null ? storeFailure : describeWriteFailure(service),
                 service == null ? ScrubReport.EMPTY : service.getScrubber().createReport(),
-                backups == null ? List.of() : backups.listPositions(),
+                listBackupPositions(),
                 diskUsage);
         reports.sendReport(report);
     }

@@ -142,6 +142,9 @@ public final class StorageRole implements NodeRole {
                 context.getMeterRegistry());
         node.setLatencyProfile(configuration.get(LATENCY));
         node.setRefusalHandler(context::exitWithError);
+        if (context.isDataFromEarlierRelease()) {
+            node.markDataFromEarlierRelease();
+        }
         node.start();
         return node;
     }

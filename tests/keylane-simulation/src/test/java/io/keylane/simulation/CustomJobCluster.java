@@ -29,7 +29,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ final class CustomJobCluster implements Job {
     final SimulatedCluster simulation = new SimulatedCluster(1);
     final InputLog<Event> input;
     final List<SimulatedDisk> disks = new ArrayList<>();
+    final Set<String> nodesFromEarlierRelease = new HashSet<>();
     final List<MeterRegistry> storageMeters = new ArrayList<>();
     final List<String> refusals = new ArrayList<>();
     boolean hasSink = true;
@@ -201,6 +204,9 @@ final class CustomJobCluster implements Job {
         StorageNode storageNode =
                 new StorageNode(node, COORDINATORS, "", storage, disk, disk, storageMeters.get(index));
         storageNode.setLatencyProfile(LatencyProfile.parse("remote"));
+        if (nodesFromEarlierRelease.contains(name)) {
+            storageNode.markDataFromEarlierRelease();
+        }
         node.getMainLoop().execute(storageNode::start);
     }
 }

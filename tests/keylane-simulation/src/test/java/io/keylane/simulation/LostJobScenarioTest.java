@@ -323,6 +323,35 @@ final class LostJobScenarioTest {
         assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
     }
 
+    @ParameterizedTest(name = "earlierSeconds={0}")
+    @ValueSource(ints = {1, 60})
+    void usesNoDataOfEarlierReleaseInClusterThatStartedEmpty(int earlierSeconds) {
+        cluster.nodesFromEarlierRelease.add("storage-2");
+        returnNodeToEarlierCluster(earlierSeconds);
+
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+
+        assertThat(cluster.getLeader().getStatus(null).storageNodes().get(2).diskFailure())
+                .contains("before the cluster was started again");
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
+    }
+
+    @Test
+    void usesDataOfEarlierReleaseThatHistoryContinues() {
+        startWorkerAndCommit();
+        appendRecords();
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        cluster.nodesFromEarlierRelease.addAll(List.of("storage-0", "storage-1", "storage-2"));
+        deleteBackups("coordinator-backup-0");
+
+        cluster.startCoordinators();
+        appendRecords();
+
+        assertThat(cluster.getClusterState().getIdentity().historyId()).isPositive();
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
+    }
+
     @Test
     void restoresNoJobOfEarlierClusterAfterLogLoss() {
         returnNodeToEarlierCluster(60);
@@ -383,6 +412,9 @@ final class LostJobScenarioTest {
         cluster.simulation.findRunningNode("worker-0").crash();
         cluster.loseCoordinatorEntries(ALL_ENTRIES);
         SimulatedDisk earlierDisk = cluster.disks.get(2).copyDurableState();
+        if (!cluster.nodesFromEarlierRelease.isEmpty()) {
+            deleteFiles(earlierDisk, "coordinator-backup-0");
+        }
         cluster.hasSink = true;
         cluster.disks.replaceAll(disk -> new SimulatedDisk());
         cluster.restartStorageAfterPowerLoss();
@@ -427,13 +459,13 @@ final class LostJobScenarioTest {
     }
 
     private void deleteBackups(String namePrefix) {
-        for (SimulatedDisk disk : cluster.disks) {
-            disk.listFiles().stream()
-                    .filter(name -> name.startsWith(namePrefix))
-                    .forEach(disk::deleteFile);
-            disk.syncDirectory();
-        }
+        cluster.disks.forEach(disk -> deleteFiles(disk, namePrefix));
         cluster.restartStorageAfterPowerLoss();
+    }
+
+    private static void deleteFiles(SimulatedDisk disk, String namePrefix) {
+        disk.listFiles().stream().filter(name -> name.startsWith(namePrefix)).forEach(disk::deleteFile);
+        disk.syncDirectory();
     }
 
     private void appendRecords() {

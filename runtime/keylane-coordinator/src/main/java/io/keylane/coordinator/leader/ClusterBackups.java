@@ -5,6 +5,7 @@ import io.keylane.coordinator.state.ClusterRecord;
 import io.keylane.coordinator.state.ClusterRecord.LogIdentity;
 import io.keylane.coordinator.state.Command;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.HistoryIds;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.BackupMessage.Backup;
 import io.keylane.protocol.message.BackupMessage.BackupPosition;
@@ -31,6 +32,7 @@ final class ClusterBackups {
     private final Map<String, ClusterRecord> receivedRecords = new TreeMap<>();
 
     private long firstArrivalNanos;
+    private boolean hasCreatedFirstJob;
 
     ClusterBackups(LeaderContext context, StorageRegistry storage) {
         this.context = context;
@@ -40,7 +42,11 @@ final class ClusterBackups {
     /** The job ids of a node from another history mean other jobs, so such a node counts as one with a failed disk. */
     StorageReport maskOtherHistory(StorageReport report) {
         BackupPosition position = findPosition(report);
-        if (position == null || context.state.getIdentity().isSameHistory(position.revision())) {
+        LogIdentity identity = context.state.getIdentity();
+        boolean isOtherHistory = HistoryIds.EARLIER_RELEASE.equals(position)
+                ? HistoryIds.excludesEarlierReleases(identity.historyId())
+                : (position != null && !identity.isSameHistory(position.revision()));
+        if (!isOtherHistory) {
             return report;
         }
         return new StorageReport(
@@ -72,6 +78,11 @@ final class ClusterBackups {
             firstArrivalNanos = receivedRecords.isEmpty() ? context.clock.getNanos() : firstArrivalNanos;
             receivedRecords.put(nodeName, merge.record());
         }
+    }
+
+    /** Must follow each creation of a job by this leader. A job id that any node had reported would precede it. */
+    void recordJobCreation() {
+        hasCreatedFirstJob |= context.state.getHighestJobId() == 1;
     }
 
     void broadcastBackup() {
@@ -114,7 +125,7 @@ final class ClusterBackups {
         if (!startsHistory) {
             return null;
         }
-        long historyId = context.environment.createRandom().nextLong(1, Long.MAX_VALUE);
+        long historyId = HistoryIds.createId(context.environment.createRandom(), hasCreatedFirstJob);
         return context.state.createClusterRecord().withIdentity(new LogIdentity(historyId, 1, identity.termOffset()));
     }
 

@@ -143,6 +143,9 @@ public final class Leader implements MessageHandler {
 
     /** Reacts to a command that has just taken effect. */
     public void handleCommit(Command command, byte[] encodedCommand) {
+        if (command.change() instanceof Change.CreateJob) {
+            storage.recovery.clusterBackups.recordJobCreation();
+        }
         if (command.change().affectsClusterRecord()) {
             storage.recovery.handleCommit();
         }
