@@ -13,6 +13,6 @@ That request has a connection of its own, because it blocks while its broker has
 
 **Remaining.** A broker may have fetched a metadata record that it has not applied. And the worker does not ask a broker that the stale ones list as fenced.
 
-**Test.** `FaultyBrokerTest.holdsRecordsWhileOnlyBrokersWithoutControllerAnswer`.
+**Test.** `FaultyBrokerTest.holdsRecordsWhileOnlyBrokersWithoutControllerAnswer`. `PermissionsTest.ignoresUnusedBrokerThatRefusesAuthentication` reads beside a broker that never answers, with and without the permission.
 
 **Cost.** A check asks each broker instead of three. While one is silent and not fenced, it takes two more round trips. The source waits while a broker and the controller are both unreachable, as when the only controller is in a stopped broker. The latency is not measured.

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -20,6 +21,8 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job with SASL and only the documented permissions. */
 class PermissionsTest {
@@ -69,14 +72,23 @@ class PermissionsTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     @Timeout(120)
-    void ignoresUnusedBrokerThatRefusesAuthentication(@TempDir Path directory) throws Exception {
+    void ignoresUnusedBrokerThatRefusesAuthentication(boolean hasClusterPermission, @TempDir Path directory)
+            throws Exception {
         Map<String, String> properties = new HashMap<>(BROKER_PROPERTIES);
-        properties.remove("authorizer.class.name");
+        if (hasClusterPermission) {
+            properties.remove("authorizer.class.name");
+        }
         try (TestBroker broker = new TestBroker(directory.resolve("first"), null, properties)) {
             broker.createTopic("job-output", Map.of());
             broker.createTopic("job-progress", Map.of("cleanup.policy", "compact"));
+            broker.produceRecords(List.of(new ProducerRecord<>("job-output", "a")));
+            if (!hasClusterPermission) {
+                grantOperations(broker, ResourceType.TOPIC, "job-", AclOperation.READ);
+                grantOperations(broker, ResourceType.TOPIC, "refused", AclOperation.READ);
+            }
             properties.put("listener.name.proxied.plain.sasl.jaas.config", LOGIN_MODULE + "user_job=\"other\";");
             try (TestBroker unused = new TestBroker(directory.resolve("second"), broker, properties)) {
                 unused.createTopic(new NewTopic("refused", Map.of(0, List.of(2))));
@@ -87,6 +99,10 @@ class PermissionsTest {
                 var monitor = SharedClients.forProperties(cluster.getProperties()).monitor;
                 assertThat(monitor.getView().brokers()).hasSize(2);
                 assertThat(monitor.describeOutage()).isEmpty();
+                KafkaSource source = KafkaSource.builder(cluster, "job-output").build();
+                try (var reader = new TestReader(source, source.discoverPartitions())) {
+                    assertThat(reader.readThrough("a")).containsExactly("a");
+                }
                 monitor.watchTopic("refused");
                 while (monitor.describeOutage().isEmpty()) {
                     Thread.sleep(20);
