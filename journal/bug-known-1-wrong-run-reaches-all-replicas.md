@@ -16,9 +16,9 @@ A repair, move or savepoint copied from one replica. The scrub then counted the 
 - A savepoint compares the digests of the pinned snapshots by the same rule (`SourceSelection`).
 
 **What is impossible.** With one replica lost and two that differ under valid checksums, the two cases "a is wrong" and "b is wrong" leave the same kind of evidence, so no rule picks the correct one in both.
-The former expected failure asked for that. Its replacement requires that neither is copied, that `status` names the shard, and that stopping the faulty node repairs it.
+The former expected failure asked for that. Its replacement requires that neither is copied, that `status` names the shard, and that [replacing](bug-runtime-4-restart-resolves-dispute.md) the faulty node repairs it.
 
-**Tests.** `RunExchangeTest.refusesFlushThatDiffersFromOwnMemtable`, `SourceSelectionTest`, and in `ScrubTest`: `copiesNeitherOfTwoDifferentReplicasUntilFaultyNodeIsStopped`,
+**Tests.** `RunExchangeTest.refusesFlushThatDiffersFromOwnMemtable`, `SourceSelectionTest`, and in `ScrubTest`: `copiesNeitherOfTwoDifferentReplicasUntilFaultyNodeIsReplaced`,
 `movesEntriesOfMajorityBeforeScrubHasFoundDivergentReplica`, `keepsCorrectReplicaThatWasDownDuringCopyOfDivergentOne`.
 
 **Cost.** A replica that copies a flush now sorts and reads what it replaces, and saves only the writing. Copies had saved 5% to 26% of the storage nodes' CPU time (`run-copies.md`); expect to lose most of that.

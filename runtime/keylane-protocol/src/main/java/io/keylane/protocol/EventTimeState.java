@@ -49,6 +49,14 @@ public record EventTimeState(
                         List.of(), Arrays.stream(keyGroupWatermarks).max().orElse(Long.MIN_VALUE));
     }
 
+    /**
+     * Returns the watermark whose expired entries a comparison of replicas must omit. Only an earlier release left those to
+     * each replica's merges. Since then, a shard's entries depend only on its segments, and a job can read any of them.
+     */
+    public long getComparisonLimit() {
+        return reclaimProgress == null ? expiryLimit : Long.MIN_VALUE;
+    }
+
     /** Returns the watermark that this state holds, or {@link Long#MIN_VALUE}. */
     public long getWatermark(String operator, Kind kind, int keyGroup) {
         for (OperatorEntry entry : operators) {

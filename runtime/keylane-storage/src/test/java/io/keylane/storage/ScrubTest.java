@@ -12,6 +12,7 @@ import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -143,7 +144,7 @@ final class ScrubTest {
     /** Nothing shows which of two replicas is correct, so the operator decides. */
     @ParameterizedTest
     @CsvSource({"a, b", "b, a"})
-    void copiesNeitherOfTwoDifferentReplicasUntilFaultyNodeIsStopped(String divergentName, String correctName) {
+    void copiesNeitherOfTwoDifferentReplicasUntilFaultyNodeIsReplaced(String divergentName, String correctName) {
         startJob(1 << 20);
         plantEntry(divergentName, "key", "value", false);
         cluster.replaceDisk("c", new SimulatedDisk());
@@ -154,9 +155,10 @@ final class ScrubTest {
         assertThat(getReports()).flatMap(ScrubReport::divergentShards).containsExactly("shard 0 of job 1");
 
         cluster.cutPower(divergentName);
-        job.runEpochs(10);
-        job.verifyNode("c");
+        job.stageEpoch();
+        assertThat(job.tryCommit(Duration.ofSeconds(20))).isFalse();
         cluster.replaceDisk(divergentName, new SimulatedDisk());
+        job.runEpochs(10);
         cluster.waitUntilHealthy();
         StorageCluster.REPLICAS.forEach(job::verifyNode);
         assertThat(getReports()).flatMap(ScrubReport::divergentShards).isEmpty();
@@ -188,6 +190,30 @@ final class ScrubTest {
 
         job.verifyNode("b");
         assertThat(getReports()).flatMap(ScrubReport::divergentShards).contains("shard 0 of job 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, b, false", "b, a, false", "a, b, true", "b, a, true"})
+    void keepsNoCopyOfFaultyReplicaAfterOutageOfCorrectOne(
+            String faultyName, String correctName, boolean restartsReceiver) {
+        startJob(1 << 20);
+        plantEntry(faultyName, "key", "value", false);
+        cluster.replaceDisk("c", new SimulatedDisk());
+        job.runEpochs(200);
+        cluster.cutPower(correctName);
+        if (restartsReceiver) {
+            cluster.restartNode("c");
+        }
+        cluster.runFor(10_000);
+        assertThat(cluster.isHealthy("c")).isEqualTo(restartsReceiver);
+        cluster.restartNode(correctName);
+        cluster.runFor(10_000);
+        assertThat(getReports()).flatMap(ScrubReport::divergentShards).contains("shard 0 of job 1");
+
+        cluster.replaceDisk(faultyName, new SimulatedDisk());
+
+        cluster.waitUntilHealthy();
+        StorageCluster.REPLICAS.forEach(job::verifyNode);
     }
 
     @Test

@@ -365,7 +365,7 @@ final class StorageRegistry {
                         job.getCompleted(),
                         job.recoveryPoint().publishedEpoch(),
                         job.pins(),
-                        job.recoveryPoint().getEventTime().expiryLimit()))
+                        job.recoveryPoint().getEventTime().getComparisonLimit()))
                 .toList();
         context.sendMessage(
                 report.endpoint().name(),

@@ -373,7 +373,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param publishedEpoch outboxes up to this epoch may be deleted
      * @param pins checkpoints that must stay readable; a pin first appears together with its checkpoint's completion
-     * @param expiryLimit at {@code completed}, no replica has reclaimed an entry that is live at this watermark
+     * @param expiryLimit at {@code completed}, correct replicas differ in no entry that is live at this watermark
      */
     record StorageJobDirective(
             int jobId,

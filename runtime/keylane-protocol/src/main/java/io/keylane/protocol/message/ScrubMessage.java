@@ -8,7 +8,7 @@ public sealed interface ScrubMessage extends Message {
      *
      * @param batchId shared by the shards that the initiator compares at once; a new one ends their comparisons
      * @param attempt that of the checkpoint, or else the request is refused: a shard's watermark can fall between attempts
-     * @param expiryLimit at least each watermark of the earlier attempts
+     * @param expiryLimit the digest omits the entries that are expired at it
      * @param isForCopy whether the sender is copying the shard; the digest then follows the repair rate, and ends no
      *     other batch
      */

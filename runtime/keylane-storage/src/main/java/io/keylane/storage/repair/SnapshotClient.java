@@ -108,6 +108,10 @@ final class SnapshotClient {
                 .forEach((peer, requested) -> requested.forEach(repair -> recordFailure(peer, repair)));
         runRequests.removeExpired().values().forEach(SnapshotCopy::failCopy);
         pausedPeers.clear();
+        // The absent replica may return with other entries.
+        job.listShardsWithoutMajority().stream()
+                .filter(this::awaitsSecondSource)
+                .forEach(shard -> repairs.get(shard.getIndex()).copyRetryNanos = OptionalLong.empty());
         if (context.getNanos() - nextRenewalNanos >= 0) {
             nextRenewalNanos =
                     context.getNanos() + context.getSettings().repair().timeoutNanos();
@@ -262,9 +266,17 @@ final class SnapshotClient {
     }
 
     private boolean isDelayed(ShardRepair repair) {
-        return repair.copyRetryNanos.isPresent()
-                && context.getNanos() - repair.copyRetryNanos.getAsLong() < 0
-                && !peers.isNeededForQuorum(repair.shard);
+        return awaitsSecondSource(repair.shard)
+                || (repair.copyRetryNanos.isPresent() && context.getNanos() - repair.copyRetryNanos.getAsLong() < 0);
+    }
+
+    /** Of two replicas that differ, the absent one may be the correct one. So the copy waits, even if the job does too. */
+    private boolean awaitsSecondSource(ShardReplica shard) {
+        return job.isWithoutMajority(shard)
+                && shard.getReplicas().stream()
+                                .filter(name -> peers.isCurrent(shard, name))
+                                .count()
+                        < 2;
     }
 
     /** Shards that stop the job come first, and then those that hold the log or disk space. */
@@ -317,7 +329,13 @@ final class SnapshotClient {
                     selected,
                     response.isRestore(),
                     shard -> new SourceVerification(
-                            context, control, shard, peer, name -> peers.isCurrent(shard, name), random));
+                            context,
+                            control,
+                            shard,
+                            peer,
+                            name -> peers.isCurrent(shard, name),
+                            job.isWithoutMajority(shard),
+                            random));
             logClient.continueChains();
         }
     }

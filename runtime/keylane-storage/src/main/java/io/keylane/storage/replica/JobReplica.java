@@ -235,6 +235,10 @@ public final class JobReplica {
         shardsWithoutMajority.set(shard.getIndex());
     }
 
+    public boolean isWithoutMajority(ShardReplica shard) {
+        return shardsWithoutMajority.get(shard.getIndex());
+    }
+
     public List<ShardReplica> listShardsWithoutMajority() {
         return shardsWithoutMajority.stream().mapToObj(shards::get).toList();
     }

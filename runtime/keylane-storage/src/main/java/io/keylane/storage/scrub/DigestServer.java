@@ -174,7 +174,9 @@ final class DigestServer {
         Session session = sessions.get(new SessionKey(initiator, notice.batchId(), notice.shard()));
         if (session != null && session.isValid()) {
             LOGGER.error(
-                    "Shard {} of job {} differs from its other two replicas, and will be copied from them",
+                    session.isUnverified
+                            ? "Shard {} of job {} is an unverified copy that another replica contradicts, and is discarded"
+                            : "Shard {} of job {} differs from its other two replicas, and will be copied from them",
                     session.shard.getIndex(),
                     session.job.getJobId());
             context.getMetrics().scrubDivergences.increment();

@@ -85,9 +85,21 @@ final class ReplicaComparison {
         return nowNanos - lastResponseNanos.getOrDefault(nodeName, nowNanos) >= timeoutNanos;
     }
 
-    /** Returns the nodes whose digest is not that of the majority, which are all if there is none. */
+    /**
+     * Returns the nodes whose digest is not that of the majority, which are all if there is none. If two verified replicas
+     * differ, it returns only an unverified copy of either: that would keep the error after the faulty node is replaced.
+     */
     List<String> findDivergentNodes() {
         Optional<String> majority = ReplicaDigest.findMajority(digests.values());
+        List<String> copies = digests.entrySet().stream()
+                .filter(entry -> entry.getValue().isUnverified()
+                        && digests.containsValue(
+                                new ReplicaDigest(entry.getValue().value(), false)))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (majority.isEmpty() && copies.size() == 1) {
+            return copies;
+        }
         return digests.entrySet().stream()
                 .filter(entry -> !majority.equals(Optional.of(entry.getValue().value())))
                 .map(Map.Entry::getKey)

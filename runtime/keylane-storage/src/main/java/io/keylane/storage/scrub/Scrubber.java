@@ -307,7 +307,11 @@ public final class Scrubber {
         }
         if (current.hasAllDigests()) {
             // Repeated until the node refuses the request. The shard is then compared again, after its repair.
-            LOGGER.error("The replica of {} on {} differs: {}", target, divergentNodes.get(0), current.getDigests());
+            LOGGER.error(
+                    "The replica of {} on {} differs, or is unverified: {}",
+                    target,
+                    divergentNodes.get(0),
+                    current.getDigests());
             sendMessage(
                     divergentNodes.get(0),
                     new DivergenceNotice(current.getRequest().batchId(), target.shard.getIndex()));

@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 
 /**
  * Verifies the stored checksums of a snapshot, and then computes a digest of its logical contents, in bounded steps.
- * The digest omits expired entries, because each replica deletes those at another time.
+ * The digest omits the entries that are expired at {@code expiryLimit}, in which correct replicas may differ.
  *
  * <p>Thread ownership: one thread at a time.
  */

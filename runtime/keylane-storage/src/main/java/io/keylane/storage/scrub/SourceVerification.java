@@ -47,23 +47,29 @@ public final class SourceVerification {
     private final String sourceName;
     private final Predicate<String> currencyCondition;
     private final RandomGenerator random;
+    private final boolean isDisputed;
     private ReplicaComparison comparison;
     private int refusalCount;
     private long nextRequestNanos;
 
-    /** {@code currencyCondition} says whether a peer reports that it serves {@code shard}. */
+    /**
+     * @param currencyCondition says whether a peer reports that it serves {@code shard}
+     * @param isDisputed whether an earlier comparison had no majority, so that one replica is no source
+     */
     public SourceVerification(
             StorageContext context,
             JobControl control,
             ShardReplica shard,
             String sourceName,
             Predicate<String> currencyCondition,
+            boolean isDisputed,
             RandomGenerator random) {
         this.context = context;
         this.control = control;
         this.shard = shard;
         this.sourceName = sourceName;
         this.currencyCondition = currencyCondition;
+        this.isDisputed = isDisputed;
         this.random = random;
         this.comparison = createComparison();
         this.nextRequestNanos = context.getNanos();
@@ -127,7 +133,7 @@ public final class SourceVerification {
         if (source != null && ReplicaDigest.isConfirmed(source.value(), digests.values())) {
             return Result.VERIFIED;
         } else if (digests.size() + awaitedCount < 2) {
-            return Result.UNVERIFIED;
+            return isDisputed ? Result.NO_MAJORITY : Result.UNVERIFIED;
         } else if (awaitedCount > 0) {
             return Result.PENDING;
         }

@@ -100,7 +100,7 @@ public final class SavepointWriter {
                         directory,
                         baseDirectory,
                         RunFile.COMPRESSOR_VERSION,
-                        pin.eventTime().expiryLimit()))
+                        pin.eventTime().getComparisonLimit()))
                 .toSavepointRuns();
         runs.deleteOtherFiles(directory);
         // An assistant may have written to a local directory with the same path.
