@@ -41,3 +41,9 @@ A mismatch is handled like a damaged record or a refusal. Records of earlier rel
 
 A read or an export takes the first answer. An entry that has changed in one replica's memory has no checksum, so the job uses it until the scrub finds it, and what it writes in response reaches all replicas.
 `StateClientReadTest.failsToOutvoteReplicaWithWrongValues` is the expected failure.
+
+**Failed attempt.** A prototype sent each key read to two replicas, and waited for two equal cells. It passed that test, and failed 11 of the 29 others of the read client.
+It doubled the reads. Beside one faulty node, a latency that must stay under 40 ms rose to 112 and 406 ms, and with state on the device, reads beside a silent replica did not end within a minute.
+Only a shard's first replica keeps the filters of large state, and the hedging rules assume that one answer suffices. Scans and large values, whose pages end at different keys on each replica, were not attempted. It was removed.
+
+A fix exists, but needs a new read path and memory for filters on a second replica. Checksums on values would not suffice: a changed key or filter bit makes an entry absent, or reveals an older one.
