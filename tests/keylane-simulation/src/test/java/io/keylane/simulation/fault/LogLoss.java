@@ -39,6 +39,12 @@ public final class LogLoss {
         cluster.getHosts().stream().filter(host -> !host.isRunning()).forEach(host -> cluster.getSimulation()
                 .schedule(random.nextLong(MAX_START_DELAY.toNanos()), host::start));
         cluster.getSimulation().runFor(MAX_START_DELAY);
-        cluster.waitUntil(() -> cluster.getJobs().stream().noneMatch(CheckedJob::isRestoring), "the jobs are restored");
+        // Only a worker can be refused at its start, and then exits.
+        cluster.waitUntil(
+                () -> cluster.getJobs().stream().noneMatch(CheckedJob::isRestoring)
+                        && cluster.getHosts().stream()
+                                .allMatch(host ->
+                                        host.isRunning() || cluster.getWorkers().contains(host)),
+                "the jobs are restored");
     }
 }

@@ -342,6 +342,31 @@ class ExportRoundTripTest {
         assertThat(importAndRender()).containsExactly(LINES.get(0));
     }
 
+    @Test
+    void refusesExportThatIsTruncatedWithinLine() throws IOException {
+        String export = HEADER + "\n" + LINES.get(1) + "\n" + LINES.get(3);
+        for (int length = 1; length < export.length(); length++) {
+            if (export.charAt(length) != '\n' && export.charAt(length - 1) != '\n') {
+                writeFile("a", export.substring(0, length));
+                assertThatThrownBy(this::importAndRender).hasMessageContaining("not complete");
+            }
+        }
+    }
+
+    @Test
+    void acceptsReorderedSplitAndEmptyExport() throws IOException {
+        writeFile("a", HEADER + "\n" + LINES.get(7) + "\n" + String.join("\n", LINES.subList(0, 7)) + "\n");
+        assertThat(importAndRender()).containsExactlyInAnyOrderElementsOf(LINES);
+
+        writeFile("a", HEADER + "\n" + LINES.get(0) + "\n");
+        writeFile("b", LINES.get(7) + "\n");
+        assertThat(importAndRender()).containsExactlyInAnyOrder(LINES.get(0), LINES.get(7));
+
+        writeFile("a", HEADER + "\r\n");
+        Files.delete(directory.resolve("b"));
+        assertThat(importAndRender()).isEmpty();
+    }
+
     private static ExportHeader parseHeaderWithTimes(String minTime, String maxTime) {
         byte[] json = """
                 {"source_offsets":[{"source":"input","partition":0,"offset":7,"watermark":%2$s,"final_watermark":%1$s}],
