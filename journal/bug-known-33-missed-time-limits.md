@@ -35,4 +35,22 @@ With calls of 200 ms, 29 records or 5.8 s were not rolled back. That fits the 5.
 
 The three brokers, the load and the checks share one session, and each node has its own. On saturated cores, Linux's autogrouping thus gives all brokers together the share of one node. That this explains the slow requests is a guess.
 
-**Open.** These misses have no deterministic test, and were not measured again on 16 idle cores.
+## On 8 cores of their own
+
+One run each at `b6697193`, with three workers and 2,000 payments/s, while other cores of the machine were busy. All results were right.
+
+| Case | Measured | Limit |
+|---|---|---|
+| `killed_worker` | 667 ms | Met |
+| `deposed_input_leader`, in transactions | 279 ms | Met |
+| `starved_worker` | p99 195 ms | Met |
+| `wiped_storage_node` | 162 ms | Met |
+| `rebooted_storage_node`, `moves_beside_full_disk`, `kills_during_shard_move`, `kills_during_savepoint` | | Met |
+| `--measure-gaps`, 12 faults | At most 2,227 ms, for a paused worker | Met |
+| `moves_under_load` | p99 295 ms | **Missed**, 250 |
+| `slow_key_backlog` | Gap 1,792 ms, 8 declined checkpoints | **Missed**, none |
+
+So four of the misses were a lack of cores. In `slow_key_backlog`, 5.1 s of calls were admitted at the start of the burst, and [rolled back](bug-known-16-rollback-of-a-burst.md).
+From the code, the cheap records of other partitions can raise the limit before the slow key's partition is first read; that was not traced. Slower growth would not help, since they number thousands.
+
+**Open.** The p99 of `moves_under_load` depends on real CPU time, so it has no deterministic test. The rollback has that of known-16.
