@@ -13,8 +13,9 @@
 
 **Rejected.** Transactions for all output on 4.0 would show duplicates to `read_uncommitted` consumers. The old producer id cannot be fenced: a higher epoch needs a batch with a record, or Alter on the cluster.
 
-**Left.** If Kafka 4.0 refuses a batch between deletion and creation, and the next pipelined one reaches the new topic, the first counts as written to the deleted topic. The new log cannot tell whether it was. This was not reproduced.
+**The same cause, as a loss.** Kafka 4.0 could refuse a batch between deletion and creation, and append the next pipelined one to the new topic, whose sequence then confirmed both. The new log cannot tell that from a batch
+that the old topic took. So there a partition now has one batch in flight. The tester found this by reading; it was not reproduced.
 
 **Tests.** `RecreatedOutputTest`, which rewrites the request's topic id.
 
-**Cost.** On 4.0, stored records cannot change their partition, so a topic that is recreated with fewer stops the job until the missing ones are added.
+**Cost.** On 4.0, stored records cannot change their partition, so a topic that is recreated with fewer stops the job until the missing ones are added. A partition takes one batch per round trip there; that is not measured.

@@ -97,6 +97,33 @@ class RecreatedOutputTest {
         }
     }
 
+    /** The first batch could be refused for the deleted topic, and the second appended to the new one. */
+    @Test
+    void sendsNoBatchWhilePreviousOneIsUnanswered() throws Exception {
+        broker.createTopic(topic, TestOutput.SEQUENCE_CONFIG);
+        KafkaCluster cluster = KafkaCluster.builder(broker.getProxy().getAddress())
+                .setProgressTopic(topic + "-progress")
+                .setProperty("batch.size", "100")
+                .build();
+        source = KafkaSource.builder(cluster, topic).build();
+        sink = TestOutput.openSink(cluster, topic);
+        String[] values = {"b".repeat(200), "c".repeat(200), "d".repeat(200)};
+        try (StreamWriter writer = openStream()) {
+            writer.startAttempt(new byte[1]);
+            publishValues(writer, 0, "a");
+            int formerCount = broker.getProxy().getDiscardedCount();
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+            var publication = CompletableFuture.runAsync(() -> publishValues(writer, 0, values));
+            RequestProxy.HeldRequest batch = interception.get();
+            Thread.sleep(200);
+            assertThat(broker.getProxy().getDiscardedCount()).isEqualTo(formerCount);
+
+            batch.client().close();
+            publication.get();
+            TestOutput.assertVisibleOutput(sink, writer, source, "a", values[0], values[1], values[2]);
+        }
+    }
+
     /** Returns a killed writer's request with the value "a" for partition 0. It has the new topic's id, since Kafka 4.0 reads only the name. */
     private RequestProxy.HeldRequest recreateTopicWithBatchInFlight(int formerCount) throws Exception {
         broker.createTopic(new NewTopic(topic, formerCount, (short) 1).configs(TestOutput.SEQUENCE_CONFIG));

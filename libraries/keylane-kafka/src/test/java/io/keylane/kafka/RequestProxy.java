@@ -2,7 +2,6 @@ package io.keylane.kafka;
 
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -17,6 +16,7 @@ final class RequestProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final AtomicReference<CompletableFuture<HeldRequest>> interception = new AtomicReference<>();
     private final AtomicInteger requestCount = new AtomicInteger();
+    private final AtomicInteger discardedCount = new AtomicInteger();
     private final int brokerPort;
     private volatile boolean isReachable = true;
     private volatile ApiKeys heldApiKey = ApiKeys.END_TXN;
@@ -59,6 +59,11 @@ final class RequestProxy implements AutoCloseable {
         return requestCount.get();
     }
 
+    /** Returns the number of requests that have followed a held one on its connection. */
+    int getDiscardedCount() {
+        return discardedCount.get();
+    }
+
     CompletableFuture<HeldRequest> holdNextRequest(ApiKeys apiKey) {
         heldApiKey = apiKey;
         CompletableFuture<HeldRequest> future = new CompletableFuture<>();
@@ -83,7 +88,10 @@ final class RequestProxy implements AutoCloseable {
                 } else {
                     future.complete(new HeldRequest(frame, client, brokerPort));
                     // A later request of this connection must not overtake it.
-                    client.getInputStream().transferTo(OutputStream.nullOutputStream());
+                    while (true) {
+                        readFrame(client);
+                        discardedCount.incrementAndGet();
+                    }
                 }
             }
         }

@@ -135,7 +135,7 @@ final class BatchSender {
                 retries.recordError(
                         Errors.LEADER_NOT_AVAILABLE, "partition %s has no leader".formatted(output.getPartition()));
                 output.invalidatePosition();
-            } else if (output.canSendBatch(epochMillis)) {
+            } else if (output.canSendBatch(epochMillis) && (permitsPipelining() || !output.hasBatchInFlight())) {
                 outputsByLeader
                         .computeIfAbsent(leader, unused -> new ArrayList<>())
                         .add(output);
@@ -152,6 +152,11 @@ final class BatchSender {
                     request);
         });
         return !outputsByLeader.isEmpty();
+    }
+
+    /** Kafka 4.0 may refuse a batch for a deleted topic and append the next to its successor, whose sequence would then confirm both. */
+    private boolean permitsPipelining() {
+        return transactionalId != null || !catalog.mayHaveKafka40Broker();
     }
 
     private boolean acceptsRequest(Node leader, List<PartitionOutput> outputs) {

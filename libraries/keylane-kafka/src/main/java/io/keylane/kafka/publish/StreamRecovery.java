@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Compaction may remove an uncommitted progress record at any time, so it is committed again before a writer relies on it.
  */
 final class StreamRecovery {
-    /** The level of 4.0-IV3. No broker of Kafka 4.0 runs in a cluster with a higher one. */
-    private static final int KAFKA_4_0_METADATA_VERSION = 25;
-
     private final TransactionSession session;
     private final TransactionCommitter committer;
     private final ProgressLog log;
@@ -82,7 +79,7 @@ final class StreamRecovery {
                 resolvedTopics.add(resolveTopic(topic, uncommitted, hasSameProducer));
             } else if (currentId != null && topic.usesSequences()) {
                 boolean hasRecords = hasProducerState(topic, record.producerId());
-                if (hasRecords || (!record.isSealed() && mayHaveKafka40Broker())) {
+                if (hasRecords || (!record.isSealed() && catalog.mayHaveKafka40Broker())) {
                     resolvedTopics.add(resolveTopic(
                             moveToRecreatedTopic(topic, currentId, hasRecords), uncommitted, hasSameProducer));
                 }
@@ -191,10 +188,6 @@ final class StreamRecovery {
         return states.entrySet().stream()
                 .anyMatch(entry -> entry.getKey().topic().equals(topic.name())
                         && entry.getValue().findState(producerId) != null);
-    }
-
-    private boolean mayHaveKafka40Broker() {
-        return new ClusterAdmin(retries).getFeatureLevel("metadata.version") <= KAFKA_4_0_METADATA_VERSION;
     }
 
     /**

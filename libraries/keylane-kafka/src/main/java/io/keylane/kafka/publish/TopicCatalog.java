@@ -23,6 +23,9 @@ public final class TopicCatalog {
     /** A writer does not rely on older settings. A running worker reads them more often. */
     private static final long MAX_AGE_MILLIS = 60_000;
 
+    /** The level of 4.0-IV3. No broker of Kafka 4.0 runs in a cluster with a higher one. */
+    private static final int KAFKA_4_0_METADATA_VERSION = 25;
+
     private record Entry(TopicSettings settings, long readMillis) {}
 
     private final Map<String, Entry> entriesByTopic = new ConcurrentHashMap<>();
@@ -30,7 +33,12 @@ public final class TopicCatalog {
     /** By topic and its id, the partition counts with which the current attempt has encoded records. */
     private final Map<String, Map<Uuid, Integer>> encodedCountsByTopic = new ConcurrentHashMap<>();
 
+    private volatile boolean mayHaveKafka40Broker = true;
+
     public TopicSettings readSettings(ClusterAdmin admin, String topic) {
+        if (mayHaveKafka40Broker && admin.getFeatureLevel("metadata.version") > KAFKA_4_0_METADATA_VERSION) {
+            mayHaveKafka40Broker = false;
+        }
         long readMillis = BrokerClient.getMonotonicMillis();
         TopicSettings settings = TopicSettings.parseConfig(
                 topic,
@@ -106,6 +114,11 @@ public final class TopicCatalog {
                 .anyMatch(
                         count -> !count.getKey().equals(settings.id()) && count.getValue() > settings.partitionCount());
         return hasLargerPredecessor ? settings.withSequenceProblem("it was recreated with fewer partitions") : settings;
+    }
+
+    /** Such a broker appends a batch to whichever topic has its name. */
+    boolean mayHaveKafka40Broker() {
+        return mayHaveKafka40Broker;
     }
 
     /** Returns 1 for an unknown topic. */
