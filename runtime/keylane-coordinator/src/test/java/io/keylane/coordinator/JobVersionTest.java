@@ -41,6 +41,24 @@ final class JobVersionTest {
     }
 
     @Test
+    void staysStoppedAfterStopWhileNewWorkerWaitsForOthers() {
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 1000);
+        workers.forEach(worker -> cluster.crashNode(worker.getName()));
+        cluster.runForMillis(5000);
+        cluster.startWorker("worker-0");
+        cluster.runForMillis(500);
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.STOPPED);
+
+        var stop = cluster.getLeader().stopJob(null);
+        cluster.runForMillis(60_000);
+
+        assertThat(stop).isCompleted();
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.STOPPED);
+        cluster.startWorkers();
+        cluster.runUntilState(JobState.RUNNING, 2);
+    }
+
+    @Test
     void reportsNoEarlierFailureWhileNewWorkerWaitsForOthers() {
         workers.get(0).failure = new Failure(true, "The offset is gone", "input", 0, 7);
         cluster.runUntilState(JobState.FAILED, 1);

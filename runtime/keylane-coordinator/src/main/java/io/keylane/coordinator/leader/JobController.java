@@ -241,7 +241,7 @@ final class JobController {
         }
         if (job.lifecycle().isActive()) {
             triggerCheckpoint(job);
-        } else if (job.lifecycle().phase() != Lifecycle.Phase.BACKING_OFF) {
+        } else if (job.lifecycle().phase() != Lifecycle.Phase.BACKING_OFF && !needsRenewedStop(job)) {
             answerRequests(job);
         }
     }
@@ -294,6 +294,7 @@ final class JobController {
                         incidents::planChange,
                         this::planDeletion,
                         () -> edits.hasEditor() ? null : skips.planSkip(job),
+                        () -> needsRenewedStop(job) ? planRenewedStop(job, checkpoints) : null,
                         () -> edits.planEdit(job, checkpoints),
                         () -> edits.isHoldingAttempt(job)
                                         || (job.lifecycle().isStoppedForImport() && isImportRequested.getAsBoolean())
@@ -318,6 +319,19 @@ final class JobController {
     private @Nullable Change planLogLoss(JobRecord job, CheckpointTracker checkpoints) {
         Failure failure = logLoss.findLogLoss(job);
         return failure == null ? null : scheduler.createHalt(job, checkpoints, Lifecycle.Phase.LOG_LOST, failure);
+    }
+
+    /** Returns whether a worker is about to resume a stopped job, although an operator waits for its stop. */
+    private boolean needsRenewedStop(JobRecord job) {
+        return job.lifecycle().phase() == Lifecycle.Phase.STOPPED
+                && stopRequests.hasRequest()
+                && !stopRequests.isOnlyForImport()
+                && workers.hasResumingWorker(job);
+    }
+
+    private Change planRenewedStop(JobRecord job, CheckpointTracker checkpoints) {
+        HaltJob halt = scheduler.createHalt(job, checkpoints, Lifecycle.Phase.STOPPED, null);
+        return new HaltJob(halt.lifecycle(), List.of(), job.recoveryPoint().streams());
     }
 
     private @Nullable Change planDeletion() {
