@@ -54,18 +54,23 @@ final class DecommissionCommand implements Callable<Integer> {
             client.markNodeWiped(nodeName);
         }
         if (cluster != null && isLocalNode) {
+            boolean isWipedByRemoval =
+                    isStorageNode && !isWiped && !cluster.createResizer().hasLinkedData(nodeName);
             cluster.createResizer().removeNode(nodeName);
-            if (isStorageNode && !isWiped) {
+            if (isWipedByRemoval) {
                 client.markNodeWiped(nodeName);
+                isWiped = true;
             }
             System.out.printf("%s has left the cluster.%n", nodeName);
+            if (isStorageNode && !isWiped) {
+                System.out.println("Delete the files behind the symbolic links of its data directory.");
+            }
         } else {
             System.out.printf("%s holds no shards. Stop its process and delete its data directory.%n", nodeName);
-            if (!isWiped) {
-                System.out.println(
-                        "Its files may still hold state, so each erasure exits with 1 until you have done that,"
-                                + " and repeated this command with --data-destroyed.");
-            }
+        }
+        if (isStorageNode && !isWiped) {
+            System.out.println("Its files may still hold state, so each erasure exits with 1 until you have done that,"
+                    + " and repeated this command with --data-destroyed.");
         }
         return 0;
     }

@@ -7,6 +7,9 @@ import io.keylane.launcher.process.Settings;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -140,6 +143,17 @@ public final class ClusterResizer {
             }
             return endAndDeleteNode(nodeName);
         });
+    }
+
+    /** Returns whether some of the node's files are behind a symbolic link, which {@link #removeNode} does not follow. */
+    public boolean hasLinkedData(String nodeName) throws IOException {
+        Path dataDirectory = directory.getDataDirectory(nodeName);
+        if (Files.notExists(dataDirectory, LinkOption.NOFOLLOW_LINKS)) {
+            return false;
+        }
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            return paths.anyMatch(Files::isSymbolicLink);
+        }
     }
 
     private List<LocalNode> endAndDeleteNode(String nodeName) {

@@ -106,6 +106,19 @@ class LocalClusterTest {
     }
 
     @Test
+    void findsDataBehindSymbolicLink(@TempDir Path volume) throws IOException {
+        Files.createSymbolicLink(directory.getDataDirectory("storage-0"), volume);
+        Files.createDirectories(directory.getDataDirectory("storage-1").resolve("log"));
+
+        assertThat(resizer.hasLinkedData("storage-0")).isTrue();
+        assertThat(resizer.hasLinkedData("storage-1")).isFalse();
+        assertThat(resizer.hasLinkedData("storage-2")).isFalse();
+
+        Files.createSymbolicLink(directory.getDataDirectory("storage-1").resolve("store"), volume);
+        assertThat(resizer.hasLinkedData("storage-1")).isTrue();
+    }
+
+    @Test
     void clearsTemporaryMarkersAtStart() throws IOException {
         LocalNode node = cluster.readManifest().findNode("storage-0");
         Files.createDirectories(directory.getTemporaryDirectory(node.name()));
