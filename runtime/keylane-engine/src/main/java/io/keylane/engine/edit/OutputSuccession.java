@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param streamCount the predecessor's output streams at the savepoint; it may have added more since
  * @param discardedIds the instances of imports that were discarded. They never ran, so their markers continue nothing.
+ * @param idleThroughEpoch the predecessor is known to have no output between the savepoint and this epoch
  */
 public record OutputSuccession(
         Destination destination,
         String predecessorId,
         CheckpointId savepoint,
         int streamCount,
-        List<String> discardedIds) {
+        List<String> discardedIds,
+        long idleThroughEpoch) {
     /** With the predecessor's id, it names a stream that no worker reads, for the restores that do not retire that job. */
     private static final String CONTINUATION_SUFFIX = "-continued";
 
@@ -41,11 +43,24 @@ public record OutputSuccession(
                     + " Unless it is first started and stopped with this release, it cannot be blocked and could resume";
 
     public OutputSuccession(Destination destination, String predecessorId, CheckpointId savepoint, int streamCount) {
-        this(destination, predecessorId, savepoint, streamCount, List.of());
+        this(destination, predecessorId, savepoint, streamCount, List.of(), 0);
     }
 
     public OutputSuccession withDiscardedIds(List<String> newDiscardedIds) {
-        return new OutputSuccession(destination, predecessorId, savepoint, streamCount, newDiscardedIds);
+        return new OutputSuccession(
+                destination, predecessorId, savepoint, streamCount, newDiscardedIds, idleThroughEpoch);
+    }
+
+    /**
+     * Adds what the coordinators know of a job. The start of an attempt advances a stream's progress without any output.
+     *
+     * @param lastOutputEpoch the job's last epoch that may have output, up to {@code checkpoint}
+     */
+    public OutputSuccession withJobOutput(String instanceId, long lastOutputEpoch, CheckpointId checkpoint) {
+        return instanceId.equals(predecessorId) && lastOutputEpoch <= savepoint.epoch()
+                ? new OutputSuccession(
+                        destination, predecessorId, savepoint, streamCount, discardedIds, checkpoint.epoch())
+                : this;
     }
 
     /**
@@ -217,11 +232,12 @@ public record OutputSuccession(
                             .formatted(progress.epoch() - 1, savepoint);
         }
         long lastEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
-        if (isDeferred && lastEpoch <= savepoint.epoch()) {
+        boolean isCovered = lastEpoch <= Math.max(savepoint.epoch(), idleThroughEpoch);
+        if (isDeferred && isCovered) {
             return "The job was not stopped, and may have published output after the savepoint's checkpoint "
                     + savepoint;
         }
-        return lastEpoch <= savepoint.epoch()
+        return isCovered
                 ? null
                 : "The job has published output up to epoch=%d, after the savepoint's checkpoint %s"
                         .formatted(lastEpoch, savepoint);

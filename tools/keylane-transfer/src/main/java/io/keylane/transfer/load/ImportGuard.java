@@ -102,8 +102,8 @@ public record ImportGuard(
         // The job has no output of its own, but the state that it was given may have.
         return exportedId == null || !job.isImported()
                 ? null
-                : new OutputSuccession(
-                                destination, exportedId, checkpoint, job.streamCount(), job.discardedInstanceIds())
+                : new OutputSuccession(destination, exportedId, checkpoint, job.streamCount())
+                        .withDiscardedIds(job.discardedInstanceIds())
                         .findRepeatedOutput(job.instanceId(), false);
     }
 

@@ -91,8 +91,10 @@ public interface OutputGuard {
         var succession = successionFactory.apply(destination);
         return (instanceId, isFinal) -> {
             rewindGuard.checkOutput(instanceId, isFinal);
+            OutputResponse job = client.describeOutput();
             String conflict = succession
-                    .withDiscardedIds(client.describeOutput().discardedInstanceIds())
+                    .withDiscardedIds(job.discardedInstanceIds())
+                    .withJobOutput(job.isLogLost() ? "" : job.instanceId(), job.lastOutputEpoch(), job.checkpoint())
                     .findRepeatedOutput(instanceId, isFinal);
             if (conflict != null) {
                 throw createRefusal(conflict);
@@ -112,8 +114,8 @@ public interface OutputGuard {
         if (replacedJob.instanceId().isEmpty()) {
             return;
         }
-        var replaced = new OutputSuccession(
-                destination, replacedJob.instanceId(), replacedJob.checkpoint(), 0, replacedJob.discardedInstanceIds());
+        var replaced = new OutputSuccession(destination, replacedJob.instanceId(), replacedJob.checkpoint(), 0)
+                .withDiscardedIds(replacedJob.discardedInstanceIds());
         if (replacedJob.isLogLost()) {
             // Its last checkpoint is unknown.
             replaced.recordContinuation(successorId);

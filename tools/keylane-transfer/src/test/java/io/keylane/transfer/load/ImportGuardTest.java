@@ -171,6 +171,19 @@ class ImportGuardTest {
         assertThat(findRestoreConflict(51, 2, false)).isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"original,40,60,true", "original,41,60,false", "original,40,59,false", "other,40,60,false"})
+    void acceptsRestoreOfJobThatHasRestartedWithoutOutput(
+            String instanceId, long lastOutputEpoch, long checkpointEpoch, boolean isAccepted) {
+        job.progress.put("original/0", new StreamProgress(2, 61, 0, 1).encodeProgress());
+
+        String conflict = new OutputSuccession(job, "original", new CheckpointId(1, 40), 1)
+                .withJobOutput(instanceId, lastOutputEpoch, new CheckpointId(2, checkpointEpoch))
+                .findRepeatedOutput(new UUID(0, 2).toString(), true);
+
+        assertThat(conflict == null).isEqualTo(isAccepted);
+    }
+
     @Test
     void acceptsRestoreAfterDiscardedOneThatRetiredOriginal() {
         job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
