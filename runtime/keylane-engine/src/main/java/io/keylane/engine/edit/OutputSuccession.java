@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,16 @@ public record OutputSuccession(
         return isFirstUnknown ? UNKNOWN_TOPICS : null;
     }
 
+    /** Returns whether a restore or import has continued the predecessor's output, other than {@code exemptId}. It only reads. */
+    public boolean isContinued(@Nullable String exemptId) {
+        return Stream.of(predecessorId, predecessorId + CONTINUATION_SUFFIX)
+                .map(instanceId -> destination.inspectStream(instanceId, 0))
+                .filter(stream -> stream != null && stream.overlap() != StreamSnapshot.Overlap.NONE)
+                .map(stream -> StreamProgress.decodeProgress(stream.progress()))
+                .filter(progress -> progress.attempt() >= StreamProgress.RESERVED_ATTEMPT && !isDiscarded(progress))
+                .anyMatch(marker -> exemptId == null || !isSameInstance(marker, exemptId));
+    }
+
     /** Records a restore that leaves the predecessor untouched, so that a later one does not repeat its output unasked. */
     public void recordContinuation(String successorId) {
         storeReservation(
@@ -144,6 +155,15 @@ public record OutputSuccession(
 
     private boolean isDiscarded(StreamProgress marker) {
         return discardedIds.stream().anyMatch(id -> toRecordIndex(id) == marker.recordIndex());
+    }
+
+    /** {@code instanceId} may come from an edited header. */
+    private static boolean isSameInstance(StreamProgress marker, String instanceId) {
+        try {
+            return marker.recordIndex() == toRecordIndex(instanceId);
+        } catch (IllegalArgumentException otherId) {
+            return false;
+        }
     }
 
     private static long toRecordIndex(String instanceId) {

@@ -46,6 +46,7 @@ public record ImportGuard(
             if (!repeatsOutput && repetition != null) {
                 throw OutputGuard.createRefusal(repetition);
             }
+            boolean acceptsOutput = isFinal && (repeatsOutput || inheritsOutput(job, destination));
             List<Long> pendingEpochs = header.toPendingOutputEpochs();
             if (pendingEpochs != null) {
                 requirePublished(destination, Objects.requireNonNullElse(header.jobInstanceId(), ""), pendingEpochs);
@@ -59,14 +60,30 @@ public record ImportGuard(
                         : new OutputSuccession(destination, exportedId, checkpoint, 0);
                 OutputGuard.recordSuccessor(destination, source, job, instanceId);
             }
-            // The checks above cover only the output that the replaced job has written or continues.
-            if (isFinal
-                    && (repeatsOutput || (!job.instanceId().isEmpty() && destination.isAdmitted(job.instanceId())))) {
+            if (acceptsOutput) {
                 destination.acceptExistingOutput(instanceId);
             }
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
+    }
+
+    /**
+     * Returns whether the destination has only output that {@code job} has written or continues, which the other checks
+     * cover. Refuses the import if another job than the exported one has continued {@code job}.
+     */
+    private boolean inheritsOutput(OutputResponse job, Destination destination) {
+        if (job.instanceId().isEmpty()) {
+            return false;
+        }
+        var succession = new OutputSuccession(destination, job.instanceId(), job.checkpoint(), 0)
+                .withDiscardedIds(job.discardedInstanceIds());
+        if (!succession.isContinued(null)) {
+            return destination.isAdmitted(job.instanceId());
+        } else if (succession.isContinued(header.jobInstanceId())) {
+            throw OutputGuard.createRefusal("A restore or import has continued the replaced job's output");
+        }
+        return false;
     }
 
     private @Nullable CheckpointId parseCheckpoint() {

@@ -146,6 +146,25 @@ class ImportGuardTest {
     }
 
     @Test
+    void refusesImportOverJobThatAnotherClusterHasContinued() {
+        String successorId = new UUID(0, 2).toString();
+        OutputResponse replacedJob = describeJob("original", 40, List.of(), 10);
+        job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
+        assertThat(findRestoreConflict(40, 2, true)).isNull();
+
+        assertThat(findRefusal(replacedJob, PUBLISHED_EXPORT, false))
+                .hasMessageContaining("has continued the replaced job's output");
+        assertThat(findRefusal(
+                        describeJob("original", 40, List.of(), 5),
+                        PUBLISHED_EXPORT.replace("original", successorId),
+                        false))
+                .isNull();
+        assertThat(job.acceptedIds).doesNotContain(new UUID(0, 1).toString());
+        assertThat(findRefusal(replacedJob.withDiscardedInstanceIds(List.of(successorId)), PUBLISHED_EXPORT, false))
+                .isNull();
+    }
+
+    @Test
     void makesLaterRestoreOfReplacedJobRefuse() {
         job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
 
