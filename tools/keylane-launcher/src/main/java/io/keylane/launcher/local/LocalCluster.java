@@ -207,7 +207,12 @@ public final class LocalCluster {
         });
         ClusterClient client = createClient(null);
         List<String> failures = new ArrayList<>();
-        for (LocalNode node : nodes) {
+        // The original of a copied directory may run on the port of a dead node. One that starts now has the new
+        // setting.
+        List<String> names = nodes.stream().map(LocalNode::name).toList();
+        for (LocalNode node : readManifest().findLiveNodes().stream()
+                .filter(live -> names.contains(live.name()))
+                .toList()) {
             try {
                 client.callNode("POST", node.toAdminTarget(), "/latency", Map.of("spec", latency));
             } catch (ClusterUnavailableException exception) {

@@ -12,6 +12,7 @@ import io.keylane.node.admin.AdminJson;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,6 +104,18 @@ class LocalClusterTest {
             assertThatThrownBy(() -> cluster.createMaintenance().runWithoutWorkers(() -> listener))
                     .hasMessageContaining("Port %d of coordinator-0 is in use", port);
         }
+    }
+
+    @Test
+    void sendsNoLatencyToPortOfDeadNode() throws IOException {
+        int port = cluster.readManifest().findNode("storage-0").getAdminPort();
+        try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            cluster.setLatency("storage-0", "fixed:5ms");
+
+            listener.setSoTimeout(1);
+            assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
+        }
+        assertThat(directory.readSettings("storage-0")).containsEntry("storage.latency", "fixed:5ms");
     }
 
     @Test
