@@ -122,6 +122,16 @@ final class CoordinatorLossScenarioTest {
         assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertJobContinues);
     }
 
+    /** Expected to fail: a new leader announces the commit whose backup its predecessor was waiting for. */
+    @Test
+    void failsToContinueAfterLossOfBothCopiesOfCommitThatElectionHasConfirmed() {
+        cluster.simulation.schedule(Duration.ofMillis(3500).toNanos(), cluster::changeLeader);
+        loseCommitsWithoutBackup(Duration.ZERO);
+
+        assertThat(cluster.getJobRecord().lifecycle().failure().message()).contains("lost committed log entries");
+        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertJobContinues);
+    }
+
     /** Drops all backups for {@code idleTime} and the 2 s of further input. */
     private void loseCommitsWithoutBackup(Duration idleTime) {
         cluster.startWorker("worker-0", WORKER);
