@@ -72,13 +72,15 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final EpochQueue epochs = new EpochQueue(
             0, shards, cache, timers, operatorWatermarks::getExpiryLimit, (epoch, watermark, segments, outbox) -> {});
     private final CountFunction function = new CountFunction();
+    private final EffectBudget budget = new EffectBudget(Long.MAX_VALUE, 1);
     private final FunctionServices services = new FunctionServices(
             new CollectionCache(cache, client, CheckpointId.INITIAL, 0, new ScanBudget(0, 0)),
             new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false, new CallSlots()),
             new TaskClock(System::currentTimeMillis),
             operatorWatermarks,
             new RecordCounter(System::currentTimeMillis),
-            new EffectBudget(Long.MAX_VALUE, 1),
+            budget,
+            budget.startAttempt(0, 1, List.of()),
             false);
     private final KeyedExecutor executor = new KeyedExecutor(
             epochs,

@@ -30,6 +30,9 @@ public final class Epoch {
     /** At least the size of the entries of the largest segment. */
     private long maxSegmentBytes;
 
+    /** The deletes of stored entries by {@code clear}, in all segments. */
+    private long clearedBytes;
+
     Epoch(long number, TimerChanges timerChanges, ByteWriter outbox) {
         this.number = number;
         this.dirtyEntries = new DirtyEntries(number);
@@ -73,6 +76,12 @@ public final class Epoch {
     public long addSegmentBytes(long byteCount) {
         maxSegmentBytes += byteCount;
         return maxSegmentBytes;
+    }
+
+    /** Returns the new total. */
+    public long addClearedBytes(long byteCount) {
+        clearedBytes += byteCount;
+        return clearedBytes;
     }
 
     /** Returns the size of the entries of each shard's segment, which takes a pass over all of them. */

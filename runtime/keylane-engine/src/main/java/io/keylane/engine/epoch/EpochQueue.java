@@ -6,7 +6,9 @@ import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.message.StorageMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the task's loop.
  */
 public final class EpochQueue {
+    /** A segment is cut at the next entry from this size on. G1 does not move large arrays, so a larger one may fit no gap. */
+    public static final int SEGMENT_CHUNK_BYTES = 8 << 20;
+
     private static final byte[] NO_BYTES = {};
     private static final int MAX_REUSED_WRITER_BYTES = 256 << 10;
     private static final int MAX_REUSED_OUTBOX_BYTES = 8 << 20;
@@ -26,7 +31,7 @@ public final class EpochQueue {
     /** A smaller epoch does not justify a second pass over its entries. */
     private static final int MIN_PRESIZED_EPOCH_BYTES = 8 << 20;
 
-    /** Receives each drained epoch, in order, with one segment per shard. */
+    /** Receives each drained epoch, in order, with the segments of all shards in ascending order. A large one is several chunks. */
     public interface DrainListener {
         void handleDrainedEpoch(
                 Epoch epoch, long expiryWatermark, List<StorageMessage.Segment> segments, byte[] outbox);
@@ -41,6 +46,10 @@ public final class EpochQueue {
 
     private final DrainListener listener;
     private final @Nullable ByteWriter[] shardWriters;
+
+    /** By shard, the chunks that precede the content of its writer. */
+    private final Map<Integer, List<StorageMessage.Segment>> fullChunks = new HashMap<>();
+
     private final ArrayDeque<StagedEpoch> stagedEpochs = new ArrayDeque<>();
     private UnaryOperator<byte[]> outboxFilter = UnaryOperator.identity();
     private Epoch oldestEpoch;
@@ -170,8 +179,12 @@ public final class EpochQueue {
 
         List<StorageMessage.Segment> segments = new ArrayList<>(shards.length);
         for (int shard : shards) {
+            if (!fullChunks.isEmpty()) {
+                segments.addAll(fullChunks.getOrDefault(shard, List.of()));
+            }
             segments.add(new StorageMessage.Segment(shard, takeEntries(shard), NO_BYTES));
         }
+        fullChunks.clear();
         listener.handleDrainedEpoch(
                 epoch, Math.min(epoch.getEndCursor().watermark(), maxWatermark.getAsLong()), segments, outbox);
     }
@@ -189,13 +202,18 @@ public final class EpochQueue {
         if (writer == null) {
             writer = new ByteWriter();
             shardWriters[shard] = writer;
+        } else if (writer.getSize() >= SEGMENT_CHUNK_BYTES) {
+            fullChunks
+                    .computeIfAbsent(shard, unused -> new ArrayList<>())
+                    .add(new StorageMessage.Segment(shard, writer.toByteArray(), NO_BYTES));
+            writer.truncate(0);
         }
         return writer;
     }
 
-    /** Makes the array of a large segment's writer exactly fit it, so that it is neither grown nor copied. */
+    /** Makes the array of a large segment's writer exactly fit it, unless that has several chunks, so that it is neither grown nor copied. */
     private void presizeShardWriter(int shard, long addedBytes) {
-        if (addedBytes > MAX_REUSED_WRITER_BYTES) {
+        if (addedBytes > MAX_REUSED_WRITER_BYTES && addedBytes < SEGMENT_CHUNK_BYTES) {
             ByteWriter oldWriter = getShardWriter(shard);
             ByteWriter writer = new ByteWriter(Math.toIntExact(oldWriter.getSize() + addedBytes));
             writer.writeBytes(oldWriter.getArray(), 0, oldWriter.getSize());

@@ -1,5 +1,6 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputWindows;
 import io.keylane.engine.flow.OutputCredits;
@@ -61,6 +62,7 @@ public final class Exchange {
     private long latestIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
 
     private EventLoop.@Nullable ScheduledAction flushTimer;
+    private @Nullable AdmissionTokenRing ring;
     private boolean isDueFlushScheduled;
     private boolean isClosed;
 
@@ -107,6 +109,12 @@ public final class Exchange {
         for (int peerIndex = 0; peerIndex < workers.size(); peerIndex++) {
             addPeer(environment, sender, peerIndex);
         }
+    }
+
+    /** Makes this exchange carry the token. Each peer gets a frame at once, because its sources wait for one. */
+    public void connectTokenRing(AdmissionTokenRing tokenRing) {
+        ring = tokenRing;
+        streamsByWorkerIndex.keySet().forEach(peerIndex -> flushInBatch(buffers.get(peerIndex)));
     }
 
     /** Accepts a local task's chunks, then its source watermark, then a barrier if {@code closesEpoch}. */
@@ -184,10 +192,14 @@ public final class Exchange {
                 () -> windows.stream()
                         .mapToLong(window -> window.announceGrant(peerIndex))
                         .toArray(),
+                () -> ring == null ? null : ring.createToken(),
                 destination));
     }
 
     private void receiveElement(int senderIndex, StreamElement element) {
+        if (ring != null && (element.token() != null || ring.isLimiting())) {
+            ring.receiveToken(senderIndex, element.token());
+        }
         for (RecordChunk chunk : element.chunks()) {
             int localIndex = localIndexesByTask[chunk.task()];
             localTasks.get(localIndex).receiveChunk(senderIndex, chunk);

@@ -2,6 +2,7 @@ package io.keylane.engine.exchange;
 
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.source.WatermarkEncoding;
+import io.keylane.protocol.message.ExchangeMessage.AdmissionToken;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import java.util.ArrayList;
@@ -9,11 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the chunks for one worker, which may be the local one, into the next stream element. */
 final class PeerBuffer {
     private final Consumer<StreamElement> stream;
     private final Supplier<long[]> grantSupplier;
+    private final Supplier<@Nullable AdmissionToken> tokenSupplier;
     private final long[] pendingBytesByGrant;
     private List<RecordChunk> chunks = new ArrayList<>();
     private long serializedBytes;
@@ -21,9 +24,14 @@ final class PeerBuffer {
     private long sentIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
     private boolean isDue;
 
-    /** {@code grantSupplier} is called once per element. */
-    PeerBuffer(int grantCount, Supplier<long[]> grantSupplier, Consumer<StreamElement> stream) {
+    /** Each supplier is called once per element. */
+    PeerBuffer(
+            int grantCount,
+            Supplier<long[]> grantSupplier,
+            Supplier<@Nullable AdmissionToken> tokenSupplier,
+            Consumer<StreamElement> stream) {
         this.stream = stream;
+        this.tokenSupplier = tokenSupplier;
         this.grantSupplier = grantSupplier;
         pendingBytesByGrant = new long[grantCount];
     }
@@ -54,7 +62,8 @@ final class PeerBuffer {
         if (chunks.isEmpty() && watermark == sentWatermark && idleLimit == sentIdleLimit && !closesEpoch && !isDue) {
             return;
         }
-        var element = new StreamElement(epoch, chunks, watermark, closesEpoch, grantSupplier.get(), idleLimit);
+        var element = new StreamElement(
+                epoch, chunks, watermark, closesEpoch, grantSupplier.get(), idleLimit, tokenSupplier.get());
         chunks = new ArrayList<>();
         serializedBytes = 0;
         Arrays.fill(pendingBytesByGrant, 0);

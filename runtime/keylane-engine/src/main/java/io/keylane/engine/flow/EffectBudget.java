@@ -2,8 +2,10 @@ package io.keylane.engine.flow;
 
 import io.keylane.api.Limits;
 import io.keylane.engine.collection.LargeReadPermit;
-import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the large values that all tasks of a worker read and write for incomplete checkpoints.
@@ -17,11 +19,18 @@ public final class EffectBudget {
     /** The heap size of a small entry in the write set, the cache and its index, and the segment. */
     private static final int ENTRY_HEAP_BYTES = 128;
 
+    /** Keeps a segment far below the longest array. */
+    public static final int MAX_WRITE_BYTES = 1 << 30;
+
+    /** The records that a new attempt admits fit the heap up to this size each. A few larger ones are already a burst. */
+    public static final long MAX_ASSUMED_RECORD_BYTES = 2L * Limits.MAX_VALUE_BYTES;
+
     private final long maxBytes;
     private final long heapBytes;
     private final int taskCount;
     private final LargeReadPermit largeReadPermit = new LargeReadPermit();
     private final AtomicLong usedBytes = new AtomicLong();
+    private @Nullable LargeRecordBudget largeRecords;
 
     public EffectBudget(long maxBytes, int taskCount) {
         this(maxBytes, taskCount, Runtime.getRuntime().maxMemory());
@@ -31,6 +40,19 @@ public final class EffectBudget {
         this.heapBytes = heapBytes;
         this.maxBytes = maxBytes;
         this.taskCount = taskCount;
+    }
+
+    /** Returns the budget of a new attempt of the worker {@code workerIndex}. */
+    public synchronized LargeRecordBudget startAttempt(
+            int workerIndex, int workerCount, List<AssignedPartition> partitions) {
+        int sourceTaskCount = (int)
+                partitions.stream().mapToInt(AssignedPartition::task).distinct().count();
+        AdmissionTokenRing ring = new AdmissionTokenRing(workerIndex, workerCount, sourceTaskCount);
+        if (largeRecords != null) {
+            largeRecords.initializeSuccessor(ring);
+        }
+        largeRecords = new LargeRecordBudget(Math.min(MAX_ASSUMED_RECORD_BYTES, heapBytes / 8), heapBytes / 4, ring);
+        return largeRecords;
     }
 
     public long getMaxBytes() {
@@ -47,9 +69,9 @@ public final class EffectBudget {
         return maxBytes / taskCount / Limits.MAX_VALUE_BYTES;
     }
 
-    /** Returns the most state that one record may write. The cache, the segment and a message each hold a copy. */
+    /** Returns the most state that one record may write, with the deletes of {@code clear}. The cache, the segment and a message each hold a copy. */
     public long getMaxWriteBytes() {
-        return Math.min(Segment.MAX_ENTRIES_BYTES, heapBytes / 4);
+        return Math.min(MAX_WRITE_BYTES, heapBytes / 4);
     }
 
     /** Returns the most entries and timer changes of one record. {@code isSorted} if a tree also holds a copy of each entry. */

@@ -96,11 +96,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         if (!getWriteSet().isCleared(prefix)) {
             getDeferredWork()
                     .addClear(new PendingClear(
-                            services,
-                            getDeferredWork().getReservation(),
-                            getWriteSet(),
-                            getInvocation().key.shard,
-                            prefix));
+                            services, getDeferredWork().getReservation(), getWriteSet(), getInvocation(), prefix));
         }
         getWriteSet().clearCollection(prefix);
     }
@@ -218,6 +214,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         if (!getInvocation().isShadow) {
             getInvocation().key.operator.output.emit(record);
             SizeLimits.checkOutputSize(getWriteSet().output.getSize());
+            reserveMemory();
         }
     }
 
@@ -226,6 +223,13 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         if (!getInvocation().isShadow) {
             getInvocation().key.operator.output.emit(tag, record);
             SizeLimits.checkOutputSize(getWriteSet().output.getSize());
+            reserveMemory();
+        }
+    }
+
+    void reserveMemory() {
+        if (!getWriteSet().tryReserveMemory(services.largeRecords, getInvocation())) {
+            throw new UnattributedException(services.largeRecords.createRefusal());
         }
     }
 
@@ -282,6 +286,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     private void checkGrowth() {
         getWriteSet().checkGrowth(services.budget);
+        reserveMemory();
     }
 
     private void changeTimer(long timeMillis, String tag, boolean isSet) {

@@ -62,7 +62,9 @@ final class EffectApplier {
         for (int index = 0; index < writeSet.storedDeletes.size(); index++) {
             applyDeletes(epoch, shard, writeSet.storedDeletes.get(index));
         }
-        applyEntries(epoch, shard, writeSet.entries);
+        for (int index = 0; index < writeSet.entryChunks.size(); index++) {
+            applyEntries(epoch, shard, writeSet.entryChunks.get(index));
+        }
         epoch.getOutbox().writeBytes(writeSet.output.getArray(), 0, writeSet.output.getSize());
         for (int index = 0; index < writeSet.timerChanges.size(); index++) {
             WriteSet.TimerChange change = writeSet.timerChanges.get(index);

@@ -3,64 +3,80 @@ package io.keylane.engine.keyed;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.protocol.format.Entries;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
-/** Keeps the last entry of each key in a buffer of entries. It needs 8 bytes per entry, and no copy of the buffer. */
+/** Keeps the last entry of each key in a list of buffers. It needs 8 bytes per entry, and no copy of the buffers. */
 final class EntryDeduplicator {
-    private EntryDeduplicator() {}
+    private final List<ByteWriter> chunks;
 
-    /** Returns the number of removed entries. */
-    static int removeOverwrittenEntries(ByteWriter entries) {
-        byte[] bytes = entries.getArray();
-        BitSet overwrittenOffsets = findOverwrittenOffsets(bytes, entries.getSize());
-        int size = 0;
-        for (int offset = 0; offset < entries.getSize(); ) {
-            int end = Entries.findEntryEnd(bytes, offset);
-            if (!overwrittenOffsets.get(offset)) {
-                System.arraycopy(bytes, offset, bytes, size, end - offset);
-                size += end - offset;
-            }
-            offset = end;
+    /** The position of each chunk in their concatenation. None is empty, except possibly the last. */
+    private final int[] chunkStarts;
+
+    private EntryDeduplicator(List<ByteWriter> chunks) {
+        this.chunks = chunks;
+        chunkStarts = new int[chunks.size()];
+        for (int index = 1; index < chunkStarts.length; index++) {
+            chunkStarts[index] = chunkStarts[index - 1] + chunks.get(index - 1).getSize();
         }
-        entries.truncate(size);
-        return overwrittenOffsets.cardinality();
     }
 
-    private static BitSet findOverwrittenOffsets(byte[] bytes, int size) {
-        int entryCount = 0;
-        for (int offset = 0; offset < size; offset = Entries.findEntryEnd(bytes, offset)) {
-            entryCount++;
+    /** Returns the number of removed entries. Only the last of {@code chunks} may be empty. */
+    static int removeOverwrittenEntries(List<ByteWriter> chunks, int entryCount) {
+        EntryDeduplicator deduplicator = new EntryDeduplicator(chunks);
+        BitSet overwrittenPositions = deduplicator.findOverwrittenPositions(entryCount);
+        for (int index = 0; index < chunks.size(); index++) {
+            ByteWriter chunk = chunks.get(index);
+            byte[] bytes = chunk.getArray();
+            int size = 0;
+            for (int offset = 0; offset < chunk.getSize(); ) {
+                int end = Entries.findEntryEnd(bytes, offset);
+                if (!overwrittenPositions.get(deduplicator.chunkStarts[index] + offset)) {
+                    System.arraycopy(bytes, offset, bytes, size, end - offset);
+                    size += end - offset;
+                }
+                offset = end;
+            }
+            chunk.truncate(size);
         }
-        long[] hashedOffsets = new long[entryCount];
-        for (int index = 0, offset = 0; offset < size; offset = Entries.findEntryEnd(bytes, offset)) {
-            long hash =
-                    StateCache.hashKey(bytes, Entries.getKeyOffset(bytes, offset), Entries.getKeyLength(bytes, offset));
-            hashedOffsets[index++] = hash << Integer.SIZE | offset;
+        return overwrittenPositions.cardinality();
+    }
+
+    private BitSet findOverwrittenPositions(int entryCount) {
+        long[] hashedPositions = new long[entryCount];
+        for (int index = 0, chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
+            byte[] bytes = chunks.get(chunkIndex).getArray();
+            for (int offset = 0;
+                    offset < chunks.get(chunkIndex).getSize();
+                    offset = Entries.findEntryEnd(bytes, offset)) {
+                long hash = StateCache.hashKey(
+                        bytes, Entries.getKeyOffset(bytes, offset), Entries.getKeyLength(bytes, offset));
+                hashedPositions[index++] = hash << Integer.SIZE | (chunkStarts[chunkIndex] + offset);
+            }
         }
-        Arrays.sort(hashedOffsets);
-        BitSet overwrittenOffsets = new BitSet();
+        Arrays.sort(hashedPositions);
+        BitSet overwrittenPositions = new BitSet();
         for (int index = 0; index < entryCount; index++) {
-            long hash = hashedOffsets[index] >>> Integer.SIZE;
-            for (int later = index + 1; later < entryCount && hashedOffsets[later] >>> Integer.SIZE == hash; later++) {
-                if (hasEqualKeys(bytes, (int) hashedOffsets[index], (int) hashedOffsets[later])) {
-                    overwrittenOffsets.set((int) hashedOffsets[index]);
+            long hash = hashedPositions[index] >>> Integer.SIZE;
+            for (int later = index + 1;
+                    later < entryCount && hashedPositions[later] >>> Integer.SIZE == hash;
+                    later++) {
+                if (getKey((int) hashedPositions[index]).equals(getKey((int) hashedPositions[later]))) {
+                    overwrittenPositions.set((int) hashedPositions[index]);
                     break;
                 }
             }
         }
-        return overwrittenOffsets;
+        return overwrittenPositions;
     }
 
-    private static boolean hasEqualKeys(byte[] bytes, int firstOffset, int secondOffset) {
-        int first = Entries.getKeyOffset(bytes, firstOffset);
-        int second = Entries.getKeyOffset(bytes, secondOffset);
-        return Arrays.equals(
-                bytes,
-                first,
-                first + Entries.getKeyLength(bytes, firstOffset),
-                bytes,
-                second,
-                second + Entries.getKeyLength(bytes, secondOffset));
+    private ByteBuffer getKey(int position) {
+        int found = Arrays.binarySearch(chunkStarts, position);
+        int chunkIndex = found >= 0 ? found : -found - 2;
+        byte[] bytes = chunks.get(chunkIndex).getArray();
+        int offset = position - chunkStarts[chunkIndex];
+        return ByteBuffer.wrap(bytes, Entries.getKeyOffset(bytes, offset), Entries.getKeyLength(bytes, offset));
     }
 }

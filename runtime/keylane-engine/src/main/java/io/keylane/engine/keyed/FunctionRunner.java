@@ -77,6 +77,7 @@ final class FunctionRunner {
                 callback.run(context);
                 if (invocation.callback == null) {
                     writeSet.checkSize(context.services.budget);
+                    context.reserveMemory();
                 }
                 if (invocation.deferredWork != null) {
                     invocation.deferredWork.interceptCallback();

@@ -4,6 +4,7 @@ import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TaskClock;
 
@@ -19,6 +20,7 @@ public final class FunctionServices {
     final OperatorWatermarks watermarks;
     final RecordCounter counter;
     final EffectBudget budget;
+    final LargeRecordBudget largeRecords;
     final boolean isWarmUp;
     private long otherTimerCount;
 
@@ -29,8 +31,10 @@ public final class FunctionServices {
             OperatorWatermarks watermarks,
             RecordCounter counter,
             EffectBudget budget,
+            LargeRecordBudget largeRecords,
             boolean isWarmUp) {
         this.budget = budget;
+        this.largeRecords = largeRecords;
         this.collections = collections;
         this.calls = calls;
         this.clock = clock;

@@ -379,19 +379,21 @@ public final class KeyedExecutor implements TimerExecutor {
     }
 
     /** Names the invocation whose writes make a segment too large, which staging could not do. */
-    private void checkSegmentSize(Invocation invocation, long stateBytes) {
+    private void checkSegmentSize(Invocation invocation, long stateBytes, long clearedBytes) {
+        long maxBytes = Segment.MAX_ENTRIES_BYTES
+                + Math.min(EffectBudget.MAX_WRITE_BYTES, invocation.epoch.addClearedBytes(clearedBytes));
         int firedTimerBytes =
                 invocation.timerKey == null ? 0 : invocation.timerKey.length + TimerChanges.MAX_ENTRY_OVERHEAD_BYTES;
-        if (invocation.epoch.addSegmentBytes(stateBytes + firedTimerBytes) <= Segment.MAX_ENTRIES_BYTES) {
+        if (invocation.epoch.addSegmentBytes(stateBytes + firedTimerBytes) <= maxBytes) {
             return;
         }
         int shard = invocation.key.shard;
         long entryBytes = invocation.epoch.countSegmentBytes(cache).getOrDefault(shard, 0L);
-        if (entryBytes > Segment.MAX_ENTRIES_BYTES) {
+        if (entryBytes > maxBytes) {
             listener.handleOversizedSegment(invocation);
             throw invocation.locateException(new IllegalArgumentException(
                     "The records of one checkpoint write entryBytes=%d to keyGroup=%d, above the limit of %d"
-                            .formatted(entryBytes, shard, Segment.MAX_ENTRIES_BYTES)));
+                            .formatted(entryBytes, shard, maxBytes)));
         }
     }
 
@@ -560,12 +562,13 @@ public final class KeyedExecutor implements TimerExecutor {
         }
         effects.applyEffects(queue, invocation, writeSet);
         long stateBytes = writeSet.getStateBytes();
+        long clearedBytes = writeSet.getStoredDeleteBytes();
         long effectBytes = stateBytes + writeSet.output.getSize();
         if (effectBytes >= EffectBudget.LARGE_EFFECT_BYTES) {
             listener.handleLargeValue(invocation, effectBytes, loader.getFetchedBytes());
         }
         writeSet.clear();
-        checkSegmentSize(invocation, stateBytes);
+        checkSegmentSize(invocation, stateBytes, clearedBytes);
         checkOutboxSize(invocation);
         if (spareWriteSet.getCapacity() > MAX_REUSED_WRITE_SET_BYTES) {
             spareWriteSet = new WriteSet();

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
@@ -124,9 +125,10 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
             throw StateRead.createEarlyAccessException();
         }
         if (entryBytes > maxEntryBytes) {
-            throw new IllegalArgumentException(
-                    "The requested elements of state '%s' need, with the other pages of their callback, over %d bytes, half of the worker's heap. Read them in smaller pages"
-                            .formatted(state.getName(), maxPageBytes));
+            // The record is valid on a larger heap, so it must not become a dead letter.
+            throw new UnattributedException(new IllegalStateException(
+                    "The requested elements of state '%s' need, with the other pages of their callback, over %d bytes, half of the worker's heap. Raise -Xmx, or read them in smaller pages"
+                            .formatted(state.getName(), maxPageBytes)));
         }
         int elementCount = Math.min(entries.size(), request.maxElementCount());
         boolean isLarge = entryBytes + maxPageBytes - maxEntryBytes > maxPageBytes / LARGE_PAGE_DIVISOR;

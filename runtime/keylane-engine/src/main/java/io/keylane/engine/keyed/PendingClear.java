@@ -12,7 +12,8 @@ import io.keylane.protocol.format.StorageKeys;
 final class PendingClear {
     private final ScanBudget.Reservation reservation;
     private final WriteSet writeSet;
-    private final long maxWriteBytes;
+    private final FunctionServices services;
+    private final Invocation invocation;
     private final StoredDeletes deletes;
     private final RangeReader reader;
 
@@ -21,13 +22,14 @@ final class PendingClear {
             FunctionServices services,
             ScanBudget.Reservation reservation,
             WriteSet writeSet,
-            int shard,
+            Invocation invocation,
             byte[] prefix) {
         this.reservation = reservation;
         this.writeSet = writeSet;
-        maxWriteBytes = services.budget.getMaxWriteBytes();
+        this.services = services;
+        this.invocation = invocation;
         deletes = writeSet.createStoredDeletes(prefix);
-        CollectionId id = new CollectionId(shard, prefix);
+        CollectionId id = new CollectionId(invocation.key.shard, prefix);
         reader = new RangeReader(
                 services.collections, id, new byte[0], Integer.MAX_VALUE, (key, cell) -> addDelete(key));
         services.collections.prefetchEntries(id, Integer.MAX_VALUE);
@@ -35,7 +37,7 @@ final class PendingClear {
 
     /**
      * Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. It ends early if the deletes
-     * exceed the write limit, so that {@link WriteSet#checkSize} then throws.
+     * exceed a limit, which stays exceeded, so that the checks after the last callback throw.
      */
     boolean writeDeletes(long watermark, Runnable onComplete) {
         return reader.readEntries(watermark, reservation, onComplete);
@@ -43,6 +45,8 @@ final class PendingClear {
 
     private int addDelete(byte[] key) {
         reservation.addBytes(writeSet.addStoredDelete(deletes, StorageKeys.concatenate(deletes.prefix, key)));
-        return writeSet.getStoredDeleteBytes() > maxWriteBytes ? 0 : Integer.MAX_VALUE;
+        boolean mayGrow = writeSet.getStoredDeleteBytes() <= services.budget.getMaxWriteBytes()
+                && writeSet.tryReserveMemory(services.largeRecords, invocation);
+        return mayGrow ? Integer.MAX_VALUE : 0;
     }
 }

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.Limits;
 import io.keylane.api.function.UnattributedException;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.message.StorageMessage.Segment;
 
 /** Enforces {@link Limits}. */
@@ -19,10 +20,17 @@ public final class SizeLimits {
         checkSize(description, byteCount, Limits.MAX_VALUE_BYTES);
     }
 
-    /** A record that only exceeds {@code maxBytes}, the limit of a small heap, is valid, and must not become a dead letter. */
-    static void checkWriteSize(int byteCount, long maxBytes) {
-        checkSize("state that one record writes", byteCount, Segment.MAX_ENTRIES_BYTES);
-        if (byteCount > maxBytes) {
+    /**
+     * A record that only exceeds {@code maxBytes}, the limit of the heap, is valid, and must not become a dead letter. Nor is it at
+     * fault for the {@code clearedBytes} among {@code byteCount}, which depend on what storage has reclaimed.
+     */
+    static void checkWriteSize(int byteCount, int clearedBytes, long maxBytes) {
+        checkSize("state that one record writes", byteCount - clearedBytes, Segment.MAX_ENTRIES_BYTES);
+        if (byteCount > EffectBudget.MAX_WRITE_BYTES) {
+            throw new UnattributedException(new IllegalStateException(
+                    "One record writes at least %d bytes of state with the deletes of clear, above the limit of %d"
+                            .formatted(byteCount, EffectBudget.MAX_WRITE_BYTES)));
+        } else if (byteCount > maxBytes) {
             throw new UnattributedException(new IllegalStateException(
                     "One record writes at least %d bytes of state, above the limit of %d, a quarter of the worker's heap. Raise -Xmx"
                             .formatted(byteCount, maxBytes)));

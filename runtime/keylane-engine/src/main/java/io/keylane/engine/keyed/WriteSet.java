@@ -2,11 +2,14 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.timer.TimerChanges;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,22 +22,31 @@ import org.jspecify.annotations.Nullable;
 final class WriteSet {
     private static final byte[] ABSENT_CELL = {0};
 
+    /** See {@link EpochQueue#SEGMENT_CHUNK_BYTES}. */
+    private static final int CHUNK_BYTES = 2 << 20;
+
     record TimerChange(byte[] timerKey, boolean isSet) {}
 
-    /** Puts and deletes in the format of {@code Entries}. */
-    final ByteWriter entries = new ByteWriter();
+    /** Puts and deletes in the format of {@code Entries}. Only the last chunk may be empty. */
+    final List<ByteWriter> entryChunks = new ArrayList<>(1);
 
     final List<TimerChange> timerChanges = new ArrayList<>();
 
-    /** One for each cleared collection. They have no key that {@code entries} has. */
+    /** One for each cleared collection. They have no key that {@code entryChunks} has. */
     final List<StoredDeletes> storedDeletes = new ArrayList<>(0);
 
     /** Output in the outbox format. */
     final ByteWriter output = new ByteWriter();
 
-    /** The cells of the first {@code indexedBytes} of {@code entries}; built only if a callback reads. */
+    private ByteWriter lastChunk = new ByteWriter();
+
+    /** The size of the chunks before the last one. */
+    private int fullChunkBytes;
+
+    /** The cells up to {@code indexedBytes} of the chunk {@code indexedChunkIndex}; built only if a callback reads. */
     private @Nullable TreeMap<byte[], byte[]> cellsByKey;
 
+    private int indexedChunkIndex;
     private int indexedBytes;
 
     /** The prefixes of the collections whose stored entries are hidden, until {@link PendingClear} deletes them. */
@@ -48,15 +60,23 @@ final class WriteSet {
     /** Whether the collection cache also keeps a copy of an entry. */
     private boolean hasTrackedEntry;
 
+    private LargeRecordBudget.@Nullable Reservation reservation;
     private int timerBytes;
     private int storedDeleteBytes;
+
+    WriteSet() {
+        entryChunks.add(lastChunk);
+    }
 
     /** Writes the key of an entry, and returns the writer for its cell. */
     ByteWriter beginEntry(byte[] key, int keyLength, boolean isTracked) {
         entryCount++;
         hasTrackedEntry |= isTracked;
-        Entries.writeKey(entries, key, 0, keyLength);
-        return entries;
+        if (lastChunk.getSize() >= CHUNK_BYTES) {
+            startChunk();
+        }
+        Entries.writeKey(lastChunk, key, 0, keyLength);
+        return lastChunk;
     }
 
     void addTimerChange(byte[] timerKey, boolean isSet) {
@@ -75,18 +95,33 @@ final class WriteSet {
     void checkSize(EffectBudget budget) {
         long maxBytes = budget.getMaxWriteBytes();
         long maxCount = budget.getMaxWriteCount(hasTrackedEntry || cellsByKey != null);
-        if (getStateBytes() > maxBytes || entryCount + timerChanges.size() > maxCount) {
-            entryCount -= EntryDeduplicator.removeOverwrittenEntries(entries);
+        if (getStateBytes() > Math.min(maxBytes, Segment.MAX_ENTRIES_BYTES)
+                || entryCount + timerChanges.size() > maxCount) {
+            entryCount -= EntryDeduplicator.removeOverwrittenEntries(entryChunks, entryCount);
+            compactChunks();
             deduplicatedBytes = getStateBytes();
+            indexedChunkIndex = 0;
             indexedBytes = 0;
-            SizeLimits.checkWriteSize(getStateBytes(), maxBytes);
+            SizeLimits.checkWriteSize(getStateBytes(), storedDeleteBytes, maxBytes);
             SizeLimits.checkWriteCount(entryCount + timerChanges.size(), maxCount);
         }
     }
 
+    /** Returns false if the effects may not grow further. A shadow may never have large ones. */
+    boolean tryReserveMemory(LargeRecordBudget budget, Invocation invocation) {
+        long effectBytes = (long) getStateBytes() + output.getSize();
+        if (!budget.needsReservation(effectBytes)) {
+            return true;
+        } else if (reservation == null) {
+            reservation = new LargeRecordBudget.Reservation(
+                    invocation.epoch.getNumber(), invocation.partition, invocation.offset);
+        }
+        return !invocation.isShadow && budget.tryReserve(reservation, effectBytes);
+    }
+
     /** Returns the last cell that was written for {@code key}, or null. */
     byte @Nullable [] findCell(byte[] key) {
-        byte[] cell = entries.getSize() == 0 ? null : indexCells().get(key);
+        byte[] cell = entryCount == 0 ? null : indexCells().get(key);
         return cell == null && isCleared(key) ? ABSENT_CELL : cell;
     }
 
@@ -123,7 +158,7 @@ final class WriteSet {
 
     /** Follows the last callback. Returns the added bytes, which are 0 if the invocation has written or deleted {@code key}. */
     int addStoredDelete(StoredDeletes deletes, byte[] key) {
-        int entryBytes = entries.getSize() > 0 && indexCells().containsKey(key) ? 0 : deletes.addDelete(key);
+        int entryBytes = entryCount > 0 && indexCells().containsKey(key) ? 0 : deletes.addDelete(key);
         storedDeleteBytes += entryBytes;
         return entryBytes;
     }
@@ -137,13 +172,18 @@ final class WriteSet {
     }
 
     long getCapacity() {
-        return (long) entries.getArray().length + output.getArray().length;
+        return (long) lastChunk.getArray().length + output.getArray().length;
     }
 
     void clear() {
-        entries.truncate(0);
+        if (entryChunks.size() > 1) {
+            entryChunks.subList(0, entryChunks.size() - 1).clear();
+            fullChunkBytes = 0;
+        }
+        lastChunk.truncate(0);
         output.truncate(0);
         timerChanges.clear();
+        reservation = null;
         entryCount = 0;
         hasTrackedEntry = false;
         timerBytes = 0;
@@ -152,6 +192,7 @@ final class WriteSet {
         deduplicatedBytes = 0;
         if (cellsByKey != null) {
             cellsByKey = null;
+            indexedChunkIndex = 0;
             indexedBytes = 0;
             clearedPrefixes = List.of();
         }
@@ -159,23 +200,50 @@ final class WriteSet {
 
     /** Returns at least the bytes that the invocation adds to its segment. */
     int getStateBytes() {
-        return entries.getSize() + timerBytes + storedDeleteBytes;
+        return fullChunkBytes + lastChunk.getSize() + timerBytes + storedDeleteBytes;
+    }
+
+    private void startChunk() {
+        fullChunkBytes += lastChunk.getSize();
+        lastChunk = new ByteWriter();
+        entryChunks.add(lastChunk);
+    }
+
+    /** Frees the memory of removed entries. */
+    private void compactChunks() {
+        entryChunks.removeIf(chunk -> chunk.getSize() == 0);
+        entryChunks.replaceAll(chunk -> {
+            if (chunk.getSize() > chunk.getArray().length / 2) {
+                return chunk;
+            }
+            ByteWriter copy = new ByteWriter(chunk.getSize());
+            copy.writeBytes(chunk.getArray(), 0, chunk.getSize());
+            return copy;
+        });
+        fullChunkBytes = entryChunks.stream().mapToInt(ByteWriter::getSize).sum();
+        lastChunk = new ByteWriter();
+        entryChunks.add(lastChunk);
     }
 
     private SortedMap<byte[], byte[]> indexCells() {
         if (cellsByKey == null) {
             cellsByKey = new TreeMap<>(Arrays::compareUnsigned);
         }
-        byte[] bytes = entries.getArray();
         EntryCursor entry = new EntryCursor();
-        ByteReader reader = new ByteReader(bytes, indexedBytes, entries.getSize() - indexedBytes);
-        while (reader.getRemainingBytes() > 0) {
-            entry.readEntry(reader);
-            cellsByKey.put(
-                    Arrays.copyOfRange(bytes, entry.getKeyOffset(), entry.getCellOffset()),
-                    Arrays.copyOfRange(bytes, entry.getCellOffset(), reader.getPosition()));
+        for (int index = indexedChunkIndex; index < entryChunks.size(); index++) {
+            ByteWriter chunk = entryChunks.get(index);
+            byte[] bytes = chunk.getArray();
+            int start = index == indexedChunkIndex ? indexedBytes : 0;
+            for (ByteReader reader = new ByteReader(bytes, start, chunk.getSize() - start);
+                    reader.getRemainingBytes() > 0; ) {
+                entry.readEntry(reader);
+                cellsByKey.put(
+                        Arrays.copyOfRange(bytes, entry.getKeyOffset(), entry.getCellOffset()),
+                        Arrays.copyOfRange(bytes, entry.getCellOffset(), reader.getPosition()));
+            }
         }
-        indexedBytes = entries.getSize();
+        indexedChunkIndex = entryChunks.size() - 1;
+        indexedBytes = lastChunk.getSize();
         return cellsByKey;
     }
 }

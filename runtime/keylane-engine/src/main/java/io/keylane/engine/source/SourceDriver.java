@@ -237,6 +237,18 @@ public final class SourceDriver {
         return getCurrentInput().getCurrentPartition().offset;
     }
 
+    /** Returns the next offset of a partition, or {@link Long#MAX_VALUE} if the task will not read it. */
+    public long findNextOffset(int encodedPartition) {
+        for (SourceInput input : inputs) {
+            for (SourcePartition state : input.partitions.values()) {
+                if (state.encodedPartition == encodedPartition && !state.hasEnded) {
+                    return state.offset;
+                }
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the unread offsets of the task's partitions, or -1 if no end is known. Any thread may call it. */
     public long computeLag() {
         long lag = -1;

@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Stages the epochs of one worker or tool on the replicas and learners of its shards, in one request per node and
@@ -79,13 +81,14 @@ public final class EpochStager {
     }
 
     /**
-     * Stages the next epoch, with one segment for each shard. Epochs become durable in order.
+     * Stages the next epoch, with one segment for each shard, or its chunks in order. Epochs become durable in order.
      *
      * @param watermark storage may delete the entries of these shards that are expired at it
      * @param onDurable receives the placement version under which each segment has a quorum
      */
     public void stageEpoch(long epoch, long watermark, List<Segment> segments, IntConsumer onDurable) {
-        if (epoch != lastCheckpoint.epoch() + 1 || segments.size() != shards.length) {
+        Map<Integer, List<Segment>> chunksByShard = segments.stream().collect(Collectors.groupingBy(Segment::shard));
+        if (epoch != lastCheckpoint.epoch() + 1 || chunksByShard.size() != shards.length) {
             throw new IllegalArgumentException(
                     "Cannot stage epoch=%d with segmentCount=%d: expected epoch=%d and one segment for each of %d shards"
                             .formatted(epoch, segments.size(), lastCheckpoint.epoch() + 1, shards.length));
@@ -95,11 +98,11 @@ public final class EpochStager {
                 new CheckpointId(context.client().attempt(), epoch),
                 lastCheckpoint,
                 watermark,
-                encodeBlocks(segments),
-                segments.stream()
+                encodeBlocks(chunksByShard),
+                chunksByShard.values().stream()
                         .filter(this::isLarge)
-                        .map(segment ->
-                                new LargeSegment(segment, context.settings().maxSegmentPartBytes()))
+                        .map(chunks ->
+                                new LargeSegment(chunks, context.settings().maxSegmentPartBytes()))
                         .toList(),
                 context.loop().getNanos(),
                 onDurable);
@@ -159,18 +162,17 @@ public final class EpochStager {
         undurableEpochs.clear();
     }
 
-    private List<SegmentBlock> encodeBlocks(List<Segment> segments) {
-        Segment[] segmentsByShard = new Segment[jobShardCount];
-        segments.forEach(segment -> segmentsByShard[segment.shard()] = segment);
+    private List<SegmentBlock> encodeBlocks(Map<Integer, List<Segment>> chunksByShard) {
         List<SegmentBlock> blocks = new ArrayList<>();
         for (ShardGroup group : groups) {
             List<Segment> blockSegments = new ArrayList<>();
             long blockBytes = 0;
             for (int shard : group.shards()) {
-                Segment segment = segmentsByShard[shard];
-                if (isLarge(segment)) {
+                List<Segment> chunks = Objects.requireNonNull(chunksByShard.get(shard));
+                if (isLarge(chunks)) {
                     continue;
                 }
+                Segment segment = chunks.get(0);
                 long segmentBytes = (long) segment.entries().length + segment.outbox().length;
                 if (!blockSegments.isEmpty()
                         && blockBytes + segmentBytes > context.settings().maxRequestBytes()) {
@@ -188,9 +190,11 @@ public final class EpochStager {
         return blocks;
     }
 
-    private boolean isLarge(Segment segment) {
-        return Math.max(segment.entries().length, segment.outbox().length)
-                > context.settings().maxSegmentPartBytes();
+    private boolean isLarge(List<Segment> chunks) {
+        Segment segment = chunks.get(0);
+        return chunks.size() > 1
+                || Math.max(segment.entries().length, segment.outbox().length)
+                        > context.settings().maxSegmentPartBytes();
     }
 
     private SegmentBlock encodeBlock(List<Segment> segments) {

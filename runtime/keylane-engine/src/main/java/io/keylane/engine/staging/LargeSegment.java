@@ -3,53 +3,63 @@ package io.keylane.engine.staging;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage.Segment;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.List;
 
 /** A segment that is sent in parts. Each part is copied only when it is sent, and is not compressed. */
 final class LargeSegment {
-    private final Segment segment;
+    /** The entries of one part. */
+    private record EntryRange(Segment chunk, int start, int end) {}
+
+    private final int shard;
     private final int maxPartBytes;
+    private final List<EntryRange> entryRanges = new ArrayList<>();
+    private final byte[] outbox;
 
-    /** The start of each part of the entries, and the end of the last. */
-    private final int[] offsets;
-
-    LargeSegment(Segment segment, int maxPartBytes) {
-        this.segment = segment;
+    /** The entries are those of all {@code chunks}, and the outbox is that of the first. */
+    LargeSegment(List<Segment> chunks, int maxPartBytes) {
         this.maxPartBytes = maxPartBytes;
-        byte[] entries = segment.entries();
-        IntStream.Builder boundaries = IntStream.builder().add(0);
-        for (int partStart = 0, offset = 0; offset < entries.length; ) {
-            int end = Entries.findEntryEnd(entries, offset);
-            if (end - partStart > maxPartBytes && offset > partStart) {
-                partStart = offset;
-                boundaries.add(offset);
-            }
-            offset = end;
-        }
-        offsets = boundaries.add(entries.length).build().toArray();
+        shard = chunks.get(0).shard();
+        outbox = chunks.get(0).outbox();
+        chunks.forEach(this::splitEntries);
     }
 
     int getShard() {
-        return segment.shard();
+        return shard;
     }
 
     /** The entries and the outbox both end in the last part, by which a node recognizes a segment that lacks either. */
     SegmentBlock createPart(int partIndex) {
-        int entryPartCount = offsets.length - 1;
-        int outboxPartCount = (segment.outbox().length - 1) / maxPartBytes + 1;
-        int remainingCount = Math.max(entryPartCount, outboxPartCount) - partIndex;
-        int entryIndex = entryPartCount - remainingCount;
-        byte[] entries = entryIndex < 0
-                ? new byte[0]
-                : Arrays.copyOfRange(segment.entries(), offsets[entryIndex], offsets[entryIndex + 1]);
+        int outboxPartCount = (outbox.length - 1) / maxPartBytes + 1;
+        int remainingCount = Math.max(entryRanges.size(), outboxPartCount) - partIndex;
+        EntryRange range =
+                remainingCount > entryRanges.size() ? null : entryRanges.get(entryRanges.size() - remainingCount);
+        byte[] entries =
+                range == null ? new byte[0] : Arrays.copyOfRange(range.chunk().entries(), range.start(), range.end());
         int outboxIndex = outboxPartCount - remainingCount;
-        byte[] outbox =
-                Arrays.copyOfRange(segment.outbox(), findOutboxOffset(outboxIndex), findOutboxOffset(outboxIndex + 1));
-        return SegmentBlock.wrapSegment(new Segment(segment.shard(), entries, outbox, partIndex, remainingCount > 1));
+        byte[] outboxPart =
+                Arrays.copyOfRange(outbox, findOutboxOffset(outboxIndex), findOutboxOffset(outboxIndex + 1));
+        return SegmentBlock.wrapSegment(new Segment(shard, entries, outboxPart, partIndex, remainingCount > 1));
+    }
+
+    private void splitEntries(Segment chunk) {
+        byte[] entries = chunk.entries();
+        int partStart = 0;
+        for (int offset = 0; offset < entries.length; ) {
+            int end = Entries.findEntryEnd(entries, offset);
+            if (end - partStart > maxPartBytes && offset > partStart) {
+                entryRanges.add(new EntryRange(chunk, partStart, offset));
+                partStart = offset;
+            }
+            offset = end;
+        }
+        if (partStart < entries.length) {
+            entryRanges.add(new EntryRange(chunk, partStart, entries.length));
+        }
     }
 
     private int findOutboxOffset(int outboxIndex) {
-        return (int) Math.min(segment.outbox().length, (long) Math.max(0, outboxIndex) * maxPartBytes);
+        return (int) Math.min(outbox.length, (long) Math.max(0, outboxIndex) * maxPartBytes);
     }
 }

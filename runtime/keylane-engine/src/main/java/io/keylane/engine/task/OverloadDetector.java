@@ -1,9 +1,9 @@
 package io.keylane.engine.task;
 
-import io.keylane.api.Limits;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.InputFlows;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.OverloadException;
 import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.keyed.Invocation;
@@ -34,10 +34,8 @@ final class OverloadDetector {
     /** Bounds the time for which a flow is replayed at its lowest limit. */
     private static final int MAX_REPLAY_COUNT = 8192;
 
-    /** The records that a new attempt admits fit the heap up to this size each. A few larger ones are already a burst. */
-    private static final long MAX_ASSUMED_RECORD_BYTES = 2L * Limits.MAX_VALUE_BYTES;
-
     private final EffectBudget budget;
+    private final LargeRecordBudget largeRecords;
     private final ReplayMarks marks;
     private final InputFlows flows;
     private final EventLoop loop;
@@ -53,6 +51,7 @@ final class OverloadDetector {
         this.flows = flows;
         loop = context.loop();
         budget = context.environment().effectBudget();
+        largeRecords = context.environment().largeRecords();
         marks = context.environment().replayMarks();
         taskIndex = context.taskIndex();
         Fragment fragment = context.fragment();
@@ -101,7 +100,7 @@ final class OverloadDetector {
         long workerBytes = setChargedBytes(uncommittedBytes + readBytes);
         long recordLimit = Math.max(1, 2 * budget.getTaskBytes() / valueBytes);
         marks.observeExpensiveRecord(getFlowId(invocation), recordLimit / 2);
-        boolean exceedsInitialLimit = valueBytes > MAX_ASSUMED_RECORD_BYTES
+        boolean exceedsInitialLimit = valueBytes > EffectBudget.MAX_ASSUMED_RECORD_BYTES
                 && flow.getUnfinishedCount() > 1
                 && !marks.hasLimit(getFlowId(invocation));
         if (workerBytes > budget.getMaxBytes() / MARKING_DIVISOR
@@ -109,8 +108,10 @@ final class OverloadDetector {
             addMark(invocation, recordLimit);
             if (workerBytes > budget.getMaxBytes()
                     && (exceedsInitialLimit || flow.hasBurst())
-                    && !isReplayed(invocation)) {
+                    && !isReplayed(invocation)
+                    && !largeRecords.isSeparatingRecords()) {
                 addLimit(invocation, recordLimit);
+                largeRecords.recordRollback();
                 throw new OverloadException(
                         "A burst of records that read or write %d bytes each exceeds the worker's %d bytes for incomplete checkpoints"
                                 .formatted(valueBytes, budget.getMaxBytes()));
@@ -137,6 +138,7 @@ final class OverloadDetector {
     void handleOversizedSegment(Invocation invocation) {
         addMark(invocation, 1);
         addLimit(invocation, 1);
+        largeRecords.recordRollback();
     }
 
     void recordBarrier(long epoch) {
@@ -145,7 +147,8 @@ final class OverloadDetector {
         finishedCountsByEpoch.put(epoch, finishedCounts);
     }
 
-    void completeCheckpoint(long epoch, long uncommittedBytes) {
+    void completeCheckpoint(long epoch, long sourceEpoch, long uncommittedBytes) {
+        largeRecords.completeCheckpoint(epoch, sourceEpoch);
         marks.completeCheckpoint(epoch, loop.getNanos());
         while (finishedCountsByEpoch.size() > 1 && finishedCountsByEpoch.firstKey() < epoch) {
             finishedCountsByEpoch.pollFirstEntry();

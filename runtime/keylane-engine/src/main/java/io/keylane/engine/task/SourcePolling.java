@@ -27,6 +27,7 @@ final class SourcePolling {
     private final InputFlows flows;
     private final long[] creditBytesByFlow;
     private final TaskBudgets budgets;
+    private final SourceAdmission admission;
     private final TaskListener listener;
     private final @Nullable Fragment sourceFragment;
     /** The routed bytes at the barrier of each epoch that is not sent yet, and at that of the last one that is. */
@@ -56,12 +57,14 @@ final class SourcePolling {
             RecordRouter router,
             InputFlows flows,
             TaskBudgets budgets,
+            SourceAdmission admission,
             TaskListener listener,
             @Nullable Fragment sourceFragment) {
         this.loop = loop;
         this.sources = sources;
         this.router = router;
         this.budgets = budgets;
+        this.admission = admission;
         this.listener = listener;
         this.sourceFragment = sourceFragment;
         batchDelayNanos = limits.batchDelayNanos();
@@ -101,15 +104,21 @@ final class SourcePolling {
         long oldRecordCount = sources.getRecordCount();
         throttledFlows.or(readableFlows);
         while (sources.getRecordCount() - oldRecordCount < maxCount && selectNextFlow()) {
+            long admittedCount = admission.beginPoll();
+            if (admittedCount == 0) {
+                break;
+            }
             throttledFlows.clear(flowIndex);
             long creditRecordCount = 1 + getFreeCreditBytes(flowIndex) / PendingBytes.TYPICAL_RECORD_BYTES;
             int maxRecordCount = (int) Math.min(
-                    creditRecordCount,
+                    Math.min(admittedCount, creditRecordCount),
                     Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount(flows.getFlow(flowIndex))));
+            long pollStartCount = sources.getRecordCount();
             if (!sources.pollRecords(flowIndex, maxRecordCount)) {
                 readableFlows.clear(flowIndex);
                 nextPollNanos = loop.getNanos() + batchDelayNanos;
             }
+            admission.finishPoll(sources.getRecordCount() - pollStartCount);
         }
         return (int) (sources.getRecordCount() - oldRecordCount);
     }

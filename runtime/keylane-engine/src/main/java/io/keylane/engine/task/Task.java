@@ -100,7 +100,8 @@ public final class Task implements TaskInput, ExchangeReceiver {
             parts.services.getCollections().completeCheckpoint(new CheckpointId(parts.attempt, epoch));
             parts.epochs.completeCheckpoint(epoch);
             parts.flows.completeCheckpoint(epoch);
-            parts.overloads.completeCheckpoint(epoch, parts.epochs.getIncompleteBytes());
+            parts.overloads.completeCheckpoint(
+                    epoch, parts.sources.getEpoch().getNumber(), parts.epochs.getIncompleteBytes());
             if (rounds.isWaitingForBudget()) {
                 scheduleRound();
             }

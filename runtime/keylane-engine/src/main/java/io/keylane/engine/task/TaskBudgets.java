@@ -6,6 +6,7 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.InputFlows;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.timer.TimerService;
@@ -25,6 +26,7 @@ final class TaskBudgets {
     private final TaskLimits limits;
     private final long epochBytes;
     private final InputFlows flows;
+    private final LargeRecordBudget largeRecords;
 
     private final StateCache cache;
     private final CollectionCache collections;
@@ -42,6 +44,7 @@ final class TaskBudgets {
             TaskLimits limits,
             long epochBytes,
             InputFlows flows,
+            LargeRecordBudget largeRecords,
             CheckpointId floor,
             StateCache cache,
             CollectionCache collections,
@@ -52,6 +55,7 @@ final class TaskBudgets {
         this.limits = limits;
         this.epochBytes = epochBytes;
         this.flows = flows;
+        this.largeRecords = largeRecords;
 
         this.floor = floor;
         this.cache = cache;
@@ -73,6 +77,9 @@ final class TaskBudgets {
 
     /** Shrinks the cache to its budget. Later reads accept only a checkpoint that covers the evicted entries. */
     void evictEntries() {
+        if (largeRecords.needsCacheMemory()) {
+            cache.evictPages(limits.stateCacheBytes());
+        }
         isCacheFull = !cache.evictPages(
                 getReservedCacheBytes() + collections.getScanBudget().getLargeReadBytes());
         if (cache.getEvictedEpoch() > floor.epoch()) {

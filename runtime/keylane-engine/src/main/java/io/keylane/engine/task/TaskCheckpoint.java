@@ -12,7 +12,7 @@ import java.util.List;
  * One task's part of a checkpoint.
  *
  * @param expiryWatermark storage may delete the entries that are expired at it
- * @param segments one for each shard of the task, ascending; they lack the outbox until {@link #withStoredOutbox}
+ * @param segments one for each shard of the task, or several chunks of a large one, ascending; they lack the outbox until {@link #withStoredOutbox}
  * @param outbox the epoch's output, repeated: length (variable-width), then the bytes that a sink encoded
  */
 public record TaskCheckpoint(

@@ -12,6 +12,7 @@ import io.keylane.engine.collection.ScanBudget;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.ChainedOutput;
 import io.keylane.engine.flow.DrainBudget;
 import io.keylane.engine.flow.EffectBudget;
@@ -87,6 +88,7 @@ final class TaskComponents {
     final IdlePartitions idlePartitions;
     final ExchangeInput inputs;
     final Pipeline pipeline;
+    private final AdmissionTokenRing.Participant timerParticipant;
 
     /** {@code onProgress} runs when a component may have work for another round. */
     TaskComponents(TaskContext context, Runnable onProgress) {
@@ -154,6 +156,7 @@ final class TaskComponents {
                 watermarks,
                 counter,
                 effectBudget,
+                environment.largeRecords(),
                 environment.isWarmUp());
         long epochBytes = Math.min(limits.epochBytes(), effectBudget.getTaskBytes());
         int workerCount = assignment.workers().size();
@@ -196,6 +199,7 @@ final class TaskComponents {
                 limits,
                 epochBytes,
                 flows,
+                environment.largeRecords(),
                 new CheckpointId(attempt, completedEpoch),
                 cache,
                 services.getCollections(),
@@ -217,6 +221,9 @@ final class TaskComponents {
                 sources::getRecordCount,
                 sources::computeLag,
                 flows::isNearLimit);
+        AdmissionTokenRing ring = environment.largeRecords().getTokenRing();
+        Runnable onToken = () -> context.loop().execute(onProgress);
+        timerParticipant = ring.createParticipant(onToken);
         timerAdmission = new TimerAdmission(
                 loop,
                 executor,
@@ -228,7 +235,15 @@ final class TaskComponents {
                 loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, onProgress);
 
         polling = new SourcePolling(
-                loop, limits, sources, router, flows, budgets, listener, isSourceFragment ? fragment : null);
+                loop,
+                limits,
+                sources,
+                router,
+                flows,
+                budgets,
+                new SourceAdmission(ring, sources, onToken),
+                listener,
+                isSourceFragment ? fragment : null);
         pipeline = new Pipeline(
                 graph,
                 assignment.catalog(),
@@ -251,8 +266,13 @@ final class TaskComponents {
 
     private boolean hasBudgetForTimer() {
         InputFlow flow = flows.getTimerFlow();
-        return budgets.canAdmitNewWork(flow)
-                && (chainedOutput == null || chainedOutput.hasCreditForTimer(flow.getUnfinishedCount()));
+        boolean hasBudget = budgets.canAdmitNewWork(flow)
+                && (chainedOutput == null || chainedOutput.hasCreditForTimer(flow.getUnfinishedCount()))
+                && timerParticipant.requestAdmission(epochs.getOpenEpoch().getNumber()) > 0;
+        if (hasBudget) {
+            timerParticipant.recordAdmission(1);
+        }
+        return hasBudget;
     }
 
     private void acknowledgeEpoch(Epoch epoch, long expiryWatermark, List<Segment> segments, byte[] outbox) {

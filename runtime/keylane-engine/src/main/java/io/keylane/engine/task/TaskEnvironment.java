@@ -3,6 +3,7 @@ package io.keylane.engine.task;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.ReplayMarks;
 import java.util.function.LongSupplier;
 
@@ -16,6 +17,7 @@ public record TaskEnvironment(
         LongSupplier wallClockMillis,
         boolean isWarmUp,
         EffectBudget effectBudget,
+        LargeRecordBudget largeRecords,
         ReplayMarks replayMarks,
 
         RetainedCaches caches,

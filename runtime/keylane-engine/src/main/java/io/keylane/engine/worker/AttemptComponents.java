@@ -7,6 +7,7 @@ import io.keylane.engine.client.ReplicaReader;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.flow.InputFlows;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.output.Publisher;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
@@ -58,6 +59,8 @@ final class AttemptComponents {
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
         int taskCount = assignment.workers().get(workerIndex).tasks().length;
         context.threads().startAttempt();
+        LargeRecordBudget largeRecords = context.effectBudget()
+                .startAttempt(workerIndex, assignment.workers().size(), assignment.partitions());
         groups = IntStream.range(0, context.taskLoops().size())
                 .mapToObj(threadIndex -> new TaskGroup(
                         context, assignment, threadIndex, context.threads().countThreadTasks(threadIndex, taskCount)))
@@ -68,7 +71,8 @@ final class AttemptComponents {
             List<TaskEventRelay> listeners = IntStream.range(0, exchangeCount)
                     .mapToObj(exchangeIndex -> relays.createRelay(group, localIndex, exchangeIndex))
                     .toList();
-            var task = new TaskHandle(context, group, assignment, localIndex, taskIndex, listeners, phases);
+            var task =
+                    new TaskHandle(context, group, assignment, localIndex, taskIndex, listeners, phases, largeRecords);
             tasks.add(task);
             tasksByIndex.put(taskIndex, task);
         }
@@ -89,6 +93,7 @@ final class AttemptComponents {
                     outputCreditBytes,
                     context.replayMarks().computeInitialRecordCount(context.effectBudget())));
         }
+        exchanges.get(0).connectTokenRing(largeRecords.getTokenRing());
         var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), MAIN_LOOP_CLIENT_INDEX);
         var clientContext =
                 new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client());

@@ -3,6 +3,7 @@ package io.keylane.engine.worker;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.exchange.ExchangeReceiver;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskListener;
@@ -35,7 +36,8 @@ final class TaskHandle {
             int slotIndex,
             int taskIndex,
             List<? extends TaskListener> listeners,
-            PhaseRecorder phases) {
+            PhaseRecorder phases,
+            LargeRecordBudget largeRecords) {
         this.phases = phases;
         this.context = context;
         this.assignment = assignment;
@@ -43,7 +45,7 @@ final class TaskHandle {
         this.taskIndex = taskIndex;
         this.group = group;
         loop = group.getLoop();
-        group.executeOnThread(() -> createTask(listeners), false);
+        group.executeOnThread(() -> createTask(listeners, largeRecords), false);
     }
 
     ExchangeReceiver createReceiver(int exchangeIndex) {
@@ -145,12 +147,13 @@ final class TaskHandle {
                 isUrgent);
     }
 
-    private void createTask(List<? extends TaskListener> listeners) {
+    private void createTask(List<? extends TaskListener> listeners, LargeRecordBudget largeRecords) {
         var client = group.getReader().createClient(taskIndex, context.registry());
         var environment = new TaskEnvironment(
                 context.environment()::getEpochMillis,
                 context.isWarmUp(),
                 context.effectBudget(),
+                largeRecords,
                 context.replayMarks(),
                 context.caches().get(slotIndex),
                 new CallSlots());

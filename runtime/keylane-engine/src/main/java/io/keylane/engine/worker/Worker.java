@@ -90,7 +90,7 @@ public final class Worker implements MessageHandler {
                 job,
                 job.graphs().get(0).getDestination(),
                 taskLoops,
-                new EffectBudget(settings.maxEffectBytes(), job.graphs().size()),
+                new EffectBudget(settings.maxEffectBytes(), job.graphs().size(), settings.heapBytes()),
                 settings,
                 registry);
         this.transport = environment.getTransport();

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param maxThreadCount the most threads that run tasks
  * @param maxEffectBytes the most memory for the uncommitted writes and output of all tasks
  * @param discoveryIntervalNanos the time between two lookups of the source partitions
+ * @param heapBytes determines the limits of one record
  */
 public record WorkerSettings(
         TaskLimits taskLimits,
@@ -24,7 +25,8 @@ public record WorkerSettings(
         long reportIntervalNanos,
         int maxThreadCount,
         long maxEffectBytes,
-        long discoveryIntervalNanos) {
+        long discoveryIntervalNanos,
+        long heapBytes) {
     public static final long DEFAULT_REPORT_INTERVAL_NANOS =
             Duration.ofMillis(100).toNanos();
     public static final long DEFAULT_DISCOVERY_INTERVAL_NANOS =
@@ -42,7 +44,8 @@ public record WorkerSettings(
                 DEFAULT_REPORT_INTERVAL_NANOS,
                 Integer.MAX_VALUE,
                 Long.MAX_VALUE,
-                DEFAULT_DISCOVERY_INTERVAL_NANOS);
+                DEFAULT_DISCOVERY_INTERVAL_NANOS,
+                Runtime.getRuntime().maxMemory());
     }
 
     public static WorkerSettings createDefault(TaskLimits taskLimits) {
@@ -60,7 +63,8 @@ public record WorkerSettings(
                 reportIntervalNanos,
                 maxThreadCount,
                 maxEffectBytes,
-                discoveryIntervalNanos);
+                discoveryIntervalNanos,
+                heapBytes);
     }
 
     public WorkerSettings withClient(ClientSettings newClient) {
@@ -73,7 +77,8 @@ public record WorkerSettings(
                 reportIntervalNanos,
                 maxThreadCount,
                 maxEffectBytes,
-                discoveryIntervalNanos);
+                discoveryIntervalNanos,
+                heapBytes);
     }
 
     public WorkerSettings withResources(int threadCount, long effectBytes) {
@@ -86,6 +91,21 @@ public record WorkerSettings(
                 reportIntervalNanos,
                 threadCount,
                 effectBytes,
-                discoveryIntervalNanos);
+                discoveryIntervalNanos,
+                heapBytes);
+    }
+
+    public WorkerSettings withHeapBytes(long byteCount) {
+        return new WorkerSettings(
+                taskLimits,
+                client,
+                exchange,
+                publisher,
+                membership,
+                reportIntervalNanos,
+                maxThreadCount,
+                maxEffectBytes,
+                discoveryIntervalNanos,
+                byteCount);
     }
 }

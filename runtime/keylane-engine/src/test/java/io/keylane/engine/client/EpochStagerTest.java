@@ -83,6 +83,25 @@ class EpochStagerTest {
     }
 
     @Test
+    void sendsChunksOfSegmentAsPartsInOrder() {
+        byte[] outbox = {7};
+        List<StorageMessage.Segment> segments = new ArrayList<>(List.of(
+                new StorageMessage.Segment(0, new byte[] {1, 'a', 0}, outbox),
+                new StorageMessage.Segment(0, new byte[] {1, 'b', 0}, new byte[0])));
+        IntStream.range(0, ClientFixture.SHARD_COUNT)
+                .forEach(shard -> segments.add(new StorageMessage.Segment(shard, new byte[0], new byte[0])));
+
+        fixture.stager.stageEpoch(11, 0, segments, version -> {});
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        assertThat(getStageRequests(0))
+                .flatMap(StorageMessage.StageRequest::decodeSegments)
+                .filteredOn(segment -> segment.shard() == 0)
+                .map(part -> "%c %d %b".formatted(part.entries()[1], part.outbox().length, part.hasMoreParts()))
+                .containsExactly("a 0 true", "b 1 false");
+    }
+
+    @Test
     void sendsOutboxAbovePartSizeInParts() {
         fixture = new ClientFixture(1, ClientSettings.DEFAULT.withSegmentPartBytes(250));
         byte[] outbox = createEntries(0, 1000);

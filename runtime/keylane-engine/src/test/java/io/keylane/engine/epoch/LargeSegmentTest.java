@@ -12,8 +12,6 @@ import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
-import io.keylane.protocol.message.MessageCodec;
-import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -22,10 +20,10 @@ import org.junit.jupiter.api.Test;
 
 class LargeSegmentTest {
     private static final int VALUE_BYTES = 4 << 20;
-    private static final int ENTRY_COUNT = 9;
+    private static final int ENTRY_COUNT = 19;
 
     @Test
-    void allocatesOneSegmentAndOneMessageFromCachedEntries() {
+    void allocatesOneCopyOfCachedEntriesInChunks() {
         int[] shards = {0};
         StateCache cache = new StateCache(1 << 20, 0);
         var timers = new TimerService(new SilentClient(), shards, new long[1], CheckpointId.INITIAL, 0, () -> {});
@@ -40,28 +38,17 @@ class LargeSegmentTest {
             entry.readEntry(new ByteReader(writer.getArray()));
             cache.writeEntry(epochs.getOpenEpoch().getDirtyEntries(), 0, writer.getArray(), 0, entry);
         }
-        MessageCodec.loadTypes();
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long oldAllocatedBytes = threads.getCurrentThreadAllocatedBytes();
 
         epochs.closeEpoch(1);
         epochs.stageDrainedEpochs();
-        ByteWriter message = new ByteWriter();
-        MessageCodec.writeMessage(
-                new StorageMessage.StageRequest(
-                        new StorageMessage.Client(1, 1, 0),
-                        0,
-                        new CheckpointId(1, 1),
-                        CheckpointId.INITIAL,
-                        0,
-                        List.of(SegmentBlock.encodeSegments(segments))),
-                message);
 
         long segmentBytes = (long) ENTRY_COUNT * VALUE_BYTES;
-        assertThat(threads.getCurrentThreadAllocatedBytes() - oldAllocatedBytes).isLessThan(segmentBytes * 5 / 2);
-        var request = (StorageMessage.StageRequest) MessageCodec.decodeMessage(message.toByteArray());
-        assertThat(request.blocks().get(0).decodeSegments().get(0).entries().length)
-                .isBetween((int) segmentBytes, (int) segmentBytes + 1000);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - oldAllocatedBytes).isLessThan(segmentBytes * 3 / 2);
+        assertThat(segments).allMatch(chunk -> chunk.entries().length < EpochQueue.SEGMENT_CHUNK_BYTES + VALUE_BYTES);
+        assertThat(segments.stream().mapToLong(chunk -> chunk.entries().length).sum())
+                .isBetween(segmentBytes, segmentBytes + 1000);
     }
 
     private static final class SilentClient implements StateClient {

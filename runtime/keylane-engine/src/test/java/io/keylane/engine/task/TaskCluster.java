@@ -6,6 +6,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
@@ -119,9 +120,10 @@ final class TaskCluster {
                 .map(keyGroup -> (keyGroup + rotation) % taskCount)
                 .toArray();
         Assignment assignment = createAssignment(taskCount);
+        LargeRecordBudget largeRecords = effectBudget.startAttempt(0, 1, assignment.partitions());
         hosts.clear();
         for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
-            hosts.add(new TaskHost(taskIndex, assignment, graphs.get(), node.createLoop("task"), this));
+            hosts.add(new TaskHost(taskIndex, assignment, graphs.get(), node.createLoop("task"), this, largeRecords));
         }
         triggerPeriodically();
     }
@@ -208,14 +210,14 @@ final class TaskCluster {
                 .filter(shard -> keyGroupOwners[shard] == taskIndex)
                 .boxed()
                 .toList();
-        assertThat(checkpoint.segments().stream().map(Segment::shard).sorted().toList())
+        assertThat(checkpoint.segments().stream().map(Segment::shard).distinct().toList())
                 .isEqualTo(shards);
         assertThat(checkpoint.expiryWatermark()).isLessThanOrEqualTo(checkpoint.watermark());
         shards.forEach(
                 shard -> keyGroupWatermarks[shard] = Math.max(keyGroupWatermarks[shard], checkpoint.watermark()));
         for (Segment segment : checkpoint.segments()) {
             assertThat(OutboxCodec.decodeOutbox(segment.outbox()))
-                    .isEqualTo(segment.shard() == shards.get(0) ? checkpoint.outbox() : new byte[0]);
+                    .isEqualTo(segment == checkpoint.segments().get(0) ? checkpoint.outbox() : new byte[0]);
             storage.applySegment(checkpoint.epoch(), checkpoint.expiryWatermark(), segment);
         }
     }

@@ -6,6 +6,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
+import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -34,7 +35,13 @@ final class TaskHost {
     private final OrderedChannel durableChannel;
     private long acknowledgedEpoch;
 
-    TaskHost(int taskIndex, Assignment assignment, JobGraph graph, EventLoop loop, TaskCluster cluster) {
+    TaskHost(
+            int taskIndex,
+            Assignment assignment,
+            JobGraph graph,
+            EventLoop loop,
+            TaskCluster cluster,
+            LargeRecordBudget largeRecords) {
         RandomGenerator random = cluster.simulation.createRandom();
         this.taskIndex = taskIndex;
         this.cluster = cluster;
@@ -51,6 +58,7 @@ final class TaskHost {
                         + cluster.simulation.getNanos() / 1_000_000,
                 false,
                 cluster.effectBudget,
+                largeRecords,
                 cluster.replayMarks.get(),
                 new RetainedCaches(),
                 new CallSlots());

@@ -1,7 +1,6 @@
 package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.function.Callback;
@@ -97,6 +96,31 @@ class TaskMemoryTest {
     }
 
     @Test
+    void clearsCollectionWhoseDeletesExceedWriteLimit() {
+        String key = "x".repeat(16_000);
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        for (int index = 0; index < 3; index++) {
+            scenario.sendEvent(key, 0, "put 5700 1 " + 5700 * index);
+            scenario.commitInput();
+        }
+
+        scenario.sendEvent(key, 0, "clear");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).isEmpty();
+        assertThat(scenario.readStoredEntries()).isEmpty();
+    }
+
+    @Test
+    void rollsBackBurstOfRecordsThatSetManyTimers() {
+        TaskScenario scenario = startScenario(new EffectBudget(MEBIBYTE, 1, LARGE_HEAP_BYTES));
+        IntStream.range(0, 5000).forEach(key -> scenario.sendEvent("cheap " + key, 0, "marker"));
+        IntStream.range(0, 200).forEach(key -> scenario.sendEvent("key " + key, 0, "timers 100 200"));
+
+        assertThat(scenario.runUntilFailure().message()).contains("OverloadException");
+    }
+
+    @Test
     void stopsScanOfClearAtWriteLimit() {
         int pageEntryCount = 1000;
         TaskScenario scenario = startScenario(
@@ -157,15 +181,17 @@ class TaskMemoryTest {
     }
 
     @Test
-    void deadLettersReadOfCollectionThatExceedsHeap() {
+    void namesReadOfCollectionThatExceedsHeapWithoutDiscardingIt() {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
         IntStream.range(0, 6).forEach(index -> scenario.sendEvent("large", 0, "put 100 1000 " + 100 * index));
-        scenario.sendEvent("large", 0, "read");
-        scenario.sendEvent("large", 0, "clear");
-        scenario.sendEvent("large", 0, "read");
         scenario.commitInput();
+        scenario.sendEvent("large", 0, "read");
 
-        assertThat(scenario.outputs).containsExactly("dead 6", "size 0");
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(6);
+        assertThat(failure.message()).contains("half of the worker's heap");
+        assertThat(scenario.outputs).isEmpty();
     }
 
     @Test
@@ -246,17 +272,18 @@ class TaskMemoryTest {
         assertThat(scenario.outputs).isEmpty();
     }
 
-    @Test
-    void countsOverwrittenEntryOnceInWriteLimit() {
-        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
-        scenario.sendEvent("key", 0, "overwrite");
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void countsOverwrittenEntryOnceInWriteLimit(int scale) {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, (long) scale * MEBIBYTE));
+        scenario.sendEvent("key", 0, "overwrite " + scale);
         scenario.sendEvent("key", 0, "sum");
         scenario.commitInput();
 
         assertThat(scenario.outputs)
                 .containsExactly(
-                        "sum " + IntStream.range(1900, 2000).sum(),
-                        "sum " + IntStream.range(1900, 2000).sum());
+                        "sum " + scale * IntStream.range(1900, 2000).sum(),
+                        "sum " + scale * IntStream.range(1900, 2000).sum());
     }
 
     @ParameterizedTest
@@ -287,9 +314,8 @@ class TaskMemoryTest {
         assertThat(failure.message()).contains("The records of one task and checkpoint emit");
     }
 
-    /** Expected to fail: each task admits at least one record, and each may write a quarter of the heap. */
     @Test
-    void failsToSeparateFirstLargeRecordsOfDifferentTasks() {
+    void separatesFirstLargeRecordsOfDifferentTasks() {
         long heapBytes = 192L * MEBIBYTE;
         TaskScenario scenario = startScenario(new EffectBudget(heapBytes / 6, 4, heapBytes));
         scenario.cluster.setFailureListener(
@@ -303,20 +329,22 @@ class TaskMemoryTest {
             return scenario.cluster.getPositions().get(0).offset() == 6;
         });
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(maxChargedBytes.get()).isLessThan(heapBytes / 3));
+        assertThat(maxChargedBytes.get()).isLessThan(heapBytes / 3);
     }
 
     @Test
-    void deadLettersPagesOfOneCallbackThatExceedHeapTogether() {
+    void namesRecordWhosePagesExceedHeapTogether() {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
         IntStream.range(0, 3).forEach(index -> scenario.sendEvent("key", 0, "put 100 1000 " + 100 * index));
         scenario.sendEvent("key", 0, "read");
+        scenario.commitInput();
         scenario.sendEvent("key", 0, "read-twice");
 
-        scenario.commitInput();
+        Failure failure = scenario.runUntilFailure();
 
-        assertThat(scenario.outputs).containsExactly("size 300", "dead 4");
+        assertThat(failure.offset()).isEqualTo(4);
+        assertThat(failure.message()).contains("half of the worker's heap");
+        assertThat(scenario.outputs).containsExactly("size 300");
     }
 
     @Test
@@ -497,7 +525,7 @@ class TaskMemoryTest {
             case "overwrite" ->
                 context -> {
                     for (int index = 0; index < 2000; index++) {
-                        context.put(MAP, index % 100, new byte[index]);
+                        context.put(MAP, index % 100, new byte[index * Integer.parseInt(words.get(1))]);
                         if (index == 50) {
                             context.read(MAP, 0);
                         }

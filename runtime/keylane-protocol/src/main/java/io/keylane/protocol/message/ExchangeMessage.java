@@ -1,6 +1,7 @@
 package io.keylane.protocol.message;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Messages between the workers of one attempt. Each pair of workers has one stream of frames per direction. */
 public sealed interface ExchangeMessage extends Message {
@@ -17,6 +18,20 @@ public sealed interface ExchangeMessage extends Message {
     /** Serialized keyed records of one epoch for one task. {@code flowIndex} names the source whose credit they use. */
     record RecordChunk(int task, long epoch, byte[] records, int recordCount, int flowIndex) {}
 
+    /** A source record with large effects in an earlier attempt. */
+    record RecordMark(int encodedPartition, long offset) {}
+
+    /**
+     * What the sender knows of the token that lets one source or timer queue of the job admit records.
+     *
+     * @param sequenceNumber modulo the number of workers, the index of the worker that has the token
+     * @param useCount the holders that have admitted a record
+     * @param largeRecordUseCount the value of {@code useCount} at the last large record
+     * @param endUseCount the value of {@code useCount} from which no token is needed
+     */
+    record AdmissionToken(
+            long sequenceNumber, long useCount, long largeRecordUseCount, long endUseCount, List<RecordMark> marks) {}
+
     /**
      * One element of a stream: {@code chunks}, then the sender's watermark, then the barrier of {@code epoch} if
      * {@code closesEpoch}.
@@ -24,9 +39,16 @@ public sealed interface ExchangeMessage extends Message {
      * @param grants for each flow, and within it each task of the sender, the pending bytes in this attempt above which the
      *     receiver must pause its sources
      * @param idleLimit the highest watermark that the sender's partitions with an idle timeout permit
+     * @param token null unless the workers separate large records in this attempt
      */
     record StreamElement(
-            long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch, long[] grants, long idleLimit) {}
+            long epoch,
+            List<RecordChunk> chunks,
+            long watermark,
+            boolean closesEpoch,
+            long[] grants,
+            long idleLimit,
+            @Nullable AdmissionToken token) {}
 
     /**
      * Carries the element with index {@code sequenceNumber}, counted from 0.
