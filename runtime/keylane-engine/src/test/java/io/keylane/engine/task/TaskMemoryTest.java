@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the records of a task read and write stays within the worker's heap, or fails with the record's offset. */
@@ -301,12 +302,13 @@ class TaskMemoryTest {
         assertThat(failure.message()).contains("a sixth of the worker's heap");
     }
 
-    @Test
-    void namesRecordWhoseOutputExceedsMessageTogetherWithEarlierEffects() {
+    @ParameterizedTest
+    @CsvSource({"emit 10 16000000,emit 8 16000000", "emit 17 15775000,emit 1 200000"})
+    void namesRecordWhoseOutputExceedsMessageTogetherWithEarlierEffects(String secondCommand, String lastCommand) {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
         scenario.sendEvent("key", 0, "put 16 16000000");
-        scenario.sendEvent("key", 0, "emit 10 16000000");
-        scenario.sendEvent("key", 0, "emit 8 16000000");
+        scenario.sendEvent("key", 0, secondCommand);
+        scenario.sendEvent("key", 0, lastCommand);
 
         Failure failure = scenario.runUntilFailure();
 

@@ -151,8 +151,13 @@ class WorkerTest {
         job.appendRecords(100);
         cluster.runFor(SETTLE_TIME);
         cluster.getNetwork().healPartitions();
+        // All later frames depend on the first one, which preceded the assignment.
         cluster.getNetwork()
-                .addInterceptor((sender, receiver, message) -> message instanceof ExchangeMessage ? null : message);
+                .addInterceptor((sender, receiver, message) -> message instanceof ExchangeMessage.Frame frame
+                                && frame.sequenceNumber() == 0
+                                && receiver.equals("worker-1")
+                        ? null
+                        : message);
         cluster.runFor(SETTLE_TIME);
 
         assertThat(registries.get(1).get("keylane.task.keyed.records").functionCounters())
