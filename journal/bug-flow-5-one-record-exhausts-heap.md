@@ -11,12 +11,12 @@
 
 A `flatMap` with dead letters buffers its output as objects, whose size is unknown. [That buffer](bug-flow-9-unbounded-output-buffer.md) was bounded later.
 
-**Test.** In `TaskMemoryTest`: `decodesLargePageOnlyOnce`, `deadLettersPagesOfOneCallbackThatExceedHeapTogether`, `collectsLargeCollectionsOfDifferentTasksOneAfterAnother` and `namesRecordWhoseOutputExceedsSmallHeap`.
+**Test.** In `TaskMemoryTest`: `decodesLargePageOnlyOnce`, `namesRecordWhosePagesExceedHeapTogether`, `collectsLargeCollectionsOfDifferentTasksOneAfterAnother` and `namesRecordWhoseOutputExceedsSmallHeap`.
 `releasesBuffersOfLargeOutput` fails if any one of the three buffers is kept, and `shrinksCacheWhileLargeCollectionIsCollected` if the cache does not shrink.
 
 **Cost.** A worker collects one very large collection at a time. A record whose output is a little above a sixth of the heap fails, although it may have fitted. Speed was not measured.
 
-## Open: several records that each write almost a quarter of the heap
+## Fixed later: several records that each write almost a quarter of the heap
 
 Four records of 90 MiB each end that worker with `OutOfMemoryError`. Each task admits at least one record, whose cost is unknown until it has run, and it needs three copies.
 
@@ -24,4 +24,4 @@ Four records of 90 MiB each end that worker with `OutOfMemoryError`. Each task a
 `OutOfMemoryError`, on heaps of 384 and 512 MiB. The cache and the staged segments still hold earlier records, and a growing array needs 2.5 times its size. The change was removed. A fix needs write sets in chunks, and an
 admission of one record per worker after the rollback.
 
-`TaskMemoryTest.failsToSeparateFirstLargeRecordsOfDifferentTasks` is the expected failure.
+[That fix](bug-known-39-several-large-records.md) followed.

@@ -7,7 +7,7 @@ So did one of 4 million list elements on a heap of 384 MiB. Expired elements cou
 
 **Fix.**
 
-- The scan writes each delete directly into chunks, and stops at the write limit. The record then fails like any other above that limit.
+- The scan writes each delete directly into chunks, and stops at a quarter of the heap. The attempt then fails with the offset of the record.
 - Above 1/128 of the task's cache, the deletes of uncached keys go directly to the segment. The cache and the collection's view keep only the prefix, pinned like a write. The random runs have caches from one byte up, and so use both paths.
 - Small puts and timers cannot bypass the cache. A record whose entries would fill half of the heap now fails the attempt with its offset. This limit is new, and is from a calculation of 128 or 256 bytes per entry.
 

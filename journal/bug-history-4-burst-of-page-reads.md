@@ -17,6 +17,6 @@ A waiting reader can leave an unloaded view in the eviction queue. Its eviction 
 **What remains.** A page has at least one entry, so first scans of collections with elements of many MiB exceed their reservations while they are in flight. Their readers keep them only within the budget.
 A collection a little under half of the heap has [its own fix](bug-flow-5-one-record-exhausts-heap.md).
 
-**Test.** `TaskMemoryTest.holdsEntriesOfFewCollectionsInBurst` and `deadLettersReadOfCollectionThatExceedsHeap`. The property tests draw budgets from one byte on.
+**Test.** `TaskMemoryTest.holdsEntriesOfFewCollectionsInBurst` and `namesReadOfCollectionThatExceedsHeapWithoutDiscardingIt`. The property tests draw budgets from one byte on.
 
 **Cost.** A large collection among small ones needs up to three more round trips. A task has at most about 1,100 scans in flight, and 390 with two tasks on 384 MiB. Throughput was not measured.

@@ -11,6 +11,7 @@
 - If several records of one epoch exceed the limit together, the attempt fails with the offset of the last. Each is valid, so there is no dead letter. A replay mark makes the next attempt approach it one record at a time.
 
 **What remains.** Only the worker that failed knows the mark. Each other worker starts an attempt by sending 2 to 4 records; if those exceed the limit together, the failure repeats until `skip` passes one.
+For records of over 32 MiB, [a token](bug-known-39-several-large-records.md) now separates them on all workers.
 
 **Test.** `TaskMemoryTest.deadLettersRecordAboveWriteLimit`, `namesRecordThatExceedsWriteLimitTogetherWithEarlierOnes` and `countsOverwrittenEntryOnceInWriteLimit`.
 

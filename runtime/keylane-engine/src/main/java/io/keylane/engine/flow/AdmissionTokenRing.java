@@ -214,8 +214,8 @@ public final class AdmissionTokenRing {
         } else if (holder == null && isTokenLocal() && !waiters.isEmpty()) {
             holder = waiters.iterator().next();
             waiters.remove(holder);
-            remainingCount =
-                    1L << 2 * Math.max(0, Math.min(END_CYCLE_COUNT, countCycles() + 1) - MIN_LIMIT_CYCLE_COUNT);
+            long risingCycleCount = Math.min(END_CYCLE_COUNT, countCycles() + 1) - MIN_LIMIT_CYCLE_COUNT;
+            remainingCount = 1L << (2 * Math.max(0, risingCycleCount));
             holder.onToken.run();
         }
     }

@@ -217,7 +217,7 @@ final class TaskCluster {
                 shard -> keyGroupWatermarks[shard] = Math.max(keyGroupWatermarks[shard], checkpoint.watermark()));
         for (Segment segment : checkpoint.segments()) {
             assertThat(OutboxCodec.decodeOutbox(segment.outbox()))
-                    .isEqualTo(segment == checkpoint.segments().get(0) ? checkpoint.outbox() : new byte[0]);
+                    .isEqualTo(checkpoint.segments().indexOf(segment) == 0 ? checkpoint.outbox() : new byte[0]);
             storage.applySegment(checkpoint.epoch(), checkpoint.expiryWatermark(), segment);
         }
     }
