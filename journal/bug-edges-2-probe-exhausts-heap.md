@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [values-5](bug-values-5-lossy-setter.md) called setters with numbers up to 2^62.
 
-**Fix.** Probes are between -128 and 32,767. A setter that discards those is found [through its fields](bug-edges-6-setter-checks-range.md).
+**Fix.** [Probes](bug-edges-6-setter-checks-range.md) are between -128 and 131,072.
 
 Dropping the probes was rejected: 0.2.0 read such input correctly, and it would be refused.
 

@@ -4,14 +4,14 @@
 
 **Cause.** No [probe](bug-codecs-lead-derived-primitive.md) was in the range, so the field seemed to follow from the others. No finite set of probes covers all setters.
 
-**Fix.** If the getter returns the same as for a new instance, a further probe changes that instance's primitive fields directly, and then binds the input. The getter must be unaffected.
-A class with a builder or an annotated constructor has no instance before its input. There, a 0 in the primitive field of the property's name counts as missing.
+**Failed attempt.** If the getter returned the same as for a new instance, a probe changed that instance's primitive fields directly. That [refused valid input](bug-engine-1-derived-zero-refused.md).
 
-Comparing only with a new instance was rejected, since it refuses `{"items":[]}` for a derived count.
+**Fix.** The probes are the powers of two up to 131,072, 127, -1, -128 and 0.5, or all printable ASCII characters. Each is bound before the input, where it must have no effect, and after it.
+An effect there shows that the setter keeps it, so the input has determined the value. If no probe has an effect, a number is missing only if a primitive field of its name is 0.
 
-**Test.** The `merchant` and `terminal` rows of `WrittenInputTest`.
+**Test.** The `merchant`, `terminal` and `visit` rows of `WrittenInputTest`.
 
-**Cost.** One more binding of such input; not measured. With a builder or constructor, a 0 that another setter stores is refused unless the field has `@JsonSetter(nulls = SKIP)`.
+**Cost.** Up to 44 bindings per missing number whose setter has no effect, and 190 per character; not measured. Complete input is bound once.
 
-**Left.** A setter that discards all probes still hides a missing field if it stores a reference, or, with a builder or constructor, a field of another name or with another initial value.
-That equals a setter without effect for every probe, so it cannot be decided. `WrittenInputTest.refusesMissingPrimitiveWhoseSetterDiscardsAllProbes` is its expected failure.
+**Left.** A setter that discards all probes equals one without effect, so the field's name decides. It hides a missing number if it stores into another field, and a setter without effect beside a field of its name gets a 0 refused.
+`WrittenInputTest.refusesMissingPrimitiveWhoseSetterDiscardsAllProbes` is the expected failure.

@@ -4,7 +4,7 @@
 
 **Cause.** The [probe for a derived primitive](bug-codecs-lead-derived-primitive.md) used only the initial value 1 or 2, which such a setter maps to the default.
 
-**Fix.** It also uses numbers from -128 to 2^62 ([later to 32,767](bug-edges-2-probe-exhausts-heap.md)), and each must leave the result unchanged. One that the type or the setter refuses is skipped, so a derived field may validate its range.
+**Fix.** It also uses numbers from -128 to 2^62 ([later only small ones](bug-edges-2-probe-exhausts-heap.md)), and each must leave the result unchanged. One that the type or the setter refuses is skipped, so a derived field may validate its range.
 
 **Test.** `WrittenInputTest`.
 

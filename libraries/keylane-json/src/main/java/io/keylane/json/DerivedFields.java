@@ -2,21 +2,25 @@ package io.keylane.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.IntNode;
-import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.keylane.api.function.FailureAttribution;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +35,16 @@ final class DerivedFields {
         PROBING
     }
 
-    /** A setter that rounds or clamps maps some initial values to the default. They are small, since it may allocate by them. */
-    private static final List<Long> PROBE_NUMBERS = List.of(-128L, 127L, 32_767L);
+    /** A setter may round, or discard what is outside a range. No number is large, since it may also allocate by it. */
+    private static final List<JsonNode> NUMBER_PROBES = Stream.<JsonNode>concat(
+                    IntStream.rangeClosed(0, 17).mapToObj(exponent -> IntNode.valueOf(1 << exponent)),
+                    Stream.of(
+                            IntNode.valueOf(127), IntNode.valueOf(-1), IntNode.valueOf(-128), DoubleNode.valueOf(0.5)))
+            .toList();
+
+    private static final List<JsonNode> CHARACTER_PROBES = IntStream.rangeClosed(' ', '~')
+            .<JsonNode>mapToObj(character -> TextNode.valueOf(Character.toString(character)))
+            .toList();
 
     private final JsonDeserializer<?> deserializer;
     private final DeserializationContext context;
@@ -77,20 +89,21 @@ final class DerivedFields {
         try {
             accessor.fixAccess(true);
             Object value = accessor.getValue(bean);
-            if (value == null || dependsOnInitialField(bean, accessor, value)) {
-                return false;
-            } else if (value instanceof Boolean flag) {
-                return value.equals(readProbe(property, accessor, BooleanNode.valueOf(!flag)));
-            } else if (value instanceof Number number) {
-                for (long initialValue : PROBE_NUMBERS) {
-                    Object result = readProbe(property, accessor, LongNode.valueOf(initialValue));
-                    if (result != null && !result.equals(value)) {
-                        return false;
-                    }
+            boolean acceptsProbe = false;
+            for (JsonNode probe : listProbes(value)) {
+                Object resultBefore = readProbe(property, accessor, probe, true);
+                if (resultBefore != null && !resultBefore.equals(value)) {
+                    return false;
                 }
-                return value.equals(readProbe(property, accessor, IntNode.valueOf(number.doubleValue() == 1 ? 2 : 1)));
+                acceptsProbe |= resultBefore != null;
+                Object resultAfter = resultBefore == null ? null : readProbe(property, accessor, probe, false);
+                if (resultAfter != null && !resultAfter.equals(value)) {
+                    // The setter keeps this probe, and the input has replaced it.
+                    return true;
+                }
             }
-            return value.equals(readProbe(property, accessor, TextNode.valueOf(value.equals('a') ? "b" : "a")));
+            // The setter has no effect, or only for other numbers. A field for it suggests the latter.
+            return acceptsProbe && !(value instanceof Number && hasZeroInOwnField(bean, accessor));
         } catch (RuntimeException exception) {
             if (FailureAttribution.isOutage(exception)) {
                 throw exception;
@@ -101,40 +114,43 @@ final class DerivedFields {
         }
     }
 
-    /** A setter may discard every probe. So this one bypasses it, and changes the primitive fields of a new instance. */
-    private boolean dependsOnInitialField(Object bean, AnnotatedMember accessor, Object value) throws IOException {
-        if (!(deserializer instanceof BeanDeserializer beans)
-                || !beans.getValueInstantiator().canCreateUsingDefault()
-                || beans.getValueInstantiator().canCreateFromObjectWith()) {
-            // No instance exists before the input is bound, so nothing shows that the input has set such a field.
-            return InitialFields.hasDefaultInOwnField(bean, accessor, context.getConfig());
+    private static List<JsonNode> listProbes(@Nullable Object value) {
+        if (value instanceof Boolean flag) {
+            return List.of(BooleanNode.valueOf(!flag));
         }
-        Object instance = beans.getValueInstantiator().createUsingDefault(context);
-        try {
-            // Otherwise the input has changed the value, perhaps by adding to a field.
-            if (!value.equals(accessor.getValue(instance))) {
-                return false;
-            }
-        } catch (IllegalArgumentException getterNeedsInput) {
-            return false;
-        }
-        InitialFields.changePrimitives(instance, accessor, context.getConfig());
-        return !value.equals(accessor.getValue(beans.deserialize(createParser(), context, instance)));
+        return value instanceof Number ? NUMBER_PROBES : CHARACTER_PROBES;
     }
 
-    /** Returns what {@code accessor} reads after a probe, or null if the type or the setter refuses {@code initialValue}. */
-    private @Nullable Object readProbe(SettableBeanProperty property, AnnotatedMember accessor, JsonNode initialValue)
+    /** Returns whether the property of {@code accessor} has a primitive field of its name, which is 0. */
+    private boolean hasZeroInOwnField(Object bean, AnnotatedMember accessor) {
+        BeanDescription description = context.getConfig().introspect(context.constructType(bean.getClass()));
+        for (AnnotatedField field : description.getClassInfo().fields()) {
+            if (field.getRawType().isPrimitive()
+                    && description.findProperties().stream()
+                            .anyMatch(property -> accessor.equals(property.getAccessor())
+                                    && property.getInternalName().equals(field.getName()))
+                    && field.getAnnotated().trySetAccessible()) {
+                return field.getValue(bean).equals(ClassUtil.defaultValue(field.getRawType()));
+            }
+        }
+        return false;
+    }
+
+    /** Returns what {@code accessor} reads with {@code value} before or after the input, or null if the type or the setter refuses it. */
+    private @Nullable Object readProbe(
+            SettableBeanProperty property, AnnotatedMember accessor, JsonNode value, boolean isBeforeInput)
             throws IOException {
         TokenBuffer probe = context.bufferForInputBuffering(context.getParser());
         probe.writeStartObject();
-        probe.writeFieldName(property.getName());
-        try (JsonParser scalar = initialValue.traverse()) {
-            scalar.nextToken();
-            probe.copyCurrentEvent(scalar);
+        if (isBeforeInput) {
+            writeField(probe, property, value);
         }
         JsonParser fields = createParser();
         while (fields.nextToken() == JsonToken.FIELD_NAME) {
             probe.copyCurrentStructure(fields);
+        }
+        if (!isBeforeInput) {
+            writeField(probe, property, value);
         }
         probe.writeEndObject();
         try {
@@ -144,6 +160,15 @@ final class DerivedFields {
                 throw exception;
             }
             return null;
+        }
+    }
+
+    private static void writeField(TokenBuffer probe, SettableBeanProperty property, JsonNode value)
+            throws IOException {
+        probe.writeFieldName(property.getName());
+        try (JsonParser scalar = value.traverse()) {
+            scalar.nextToken();
+            probe.copyCurrentEvent(scalar);
         }
     }
 }

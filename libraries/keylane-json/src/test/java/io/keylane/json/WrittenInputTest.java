@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.math.BigDecimal;
 import java.util.Date;
 import java.util.List;
@@ -188,11 +190,77 @@ class WrittenInputTest {
         }
 
         public void setCategory(int category) {
-            this.category = category >= 700 && category <= 9999 ? Integer.toString(category) : "0";
+            this.category = category >= 1_000_000 ? Integer.toString(category) : "0";
+        }
+    }
+
+    static final class Basket {
+        private long sum;
+        private long discountCents;
+        private boolean refunded;
+
+        public void setItems(List<Long> items) {
+            items.forEach(item -> sum += item);
+        }
+
+        public long getTotal() {
+            return sum;
+        }
+
+        public void setTotal(long ignored) {}
+
+        @JsonSetter(nulls = Nulls.SKIP)
+        public void setDiscount(long cents) {
+            discountCents = cents;
+        }
+
+        public boolean isDiscounted() {
+            return discountCents > 0;
+        }
+
+        public void setDiscounted(boolean ignored) {}
+
+        public void setRefundId(String id) {
+            refunded = id != null;
+        }
+
+        public boolean isRefunded() {
+            return refunded;
+        }
+
+        public void setRefunded(boolean ignored) {}
+    }
+
+    static final class Visit {
+        public final String card;
+        private long minute;
+        private long dayMillis;
+
+        @JsonCreator
+        Visit(@JsonProperty("card") String card) {
+            this.card = card;
+        }
+
+        public long getTimeMillis() {
+            return minute * 60_000;
+        }
+
+        public void setTimeMillis(long timeMillis) {
+            minute = timeMillis / 60_000;
+        }
+
+        public long getDayMillis() {
+            return dayMillis;
+        }
+
+        public void setDayMillis(long timeMillis) {
+            dayMillis = timeMillis / 86_400_000 * 86_400_000;
         }
     }
 
     record Input(
+            Basket basket,
+            Visit visit,
             Shop shop,
             Cart cart,
             Merchant merchant,
@@ -236,6 +304,7 @@ class WrittenInputTest {
             "order":{"cardId":"a","other":1}                  | "cardId":"a"
             "order":{"cents":2,"fee_amount":3,"other":1}      | "fee_amount":3
             "cart":{"items":["book"]}                         | "itemCount":1
+            "basket":{"items":[5,-5]}                         | "total":0
             "cart":{"items":[]}                               | "itemCount":0
             "merchant":{"categoryText":"5411","side":"B"}     | "category":5411
             "merchant":{"categoryText":"0","side":"B"}        | "category":0
@@ -269,6 +338,8 @@ class WrittenInputTest {
             "order":{"fee_reason":"a"}             | amount': the value is missing
             "merchant":{"mcc":5411,"side":"B"}     | 'merchant.category': the value is missing
             "merchant":{"category":5411}           | 'merchant.side': the value is missing
+            "visit":{"card":"a","dayMillis":1}     | 'visit.timeMillis': the value is missing
+            "visit":{"card":"a","timeMillis":1}    | 'visit.dayMillis': the value is missing
             "terminal":{"name":"a"}                | 'terminal.category': the value is missing
             "reading":{"level":1}                  | 'reading.timeMillis': the value is missing
             "reading":{"timeMillis":1}             | 'reading.level': the value is missing
