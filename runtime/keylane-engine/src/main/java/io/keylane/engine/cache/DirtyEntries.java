@@ -26,6 +26,11 @@ public final class DirtyEntries {
         return byteCount;
     }
 
+    /** Returns the number of cache entries. One that is overwritten in place counts once. */
+    public int getEntryCount() {
+        return addressCount;
+    }
+
     void addDeletes(UncachedDeletes deletes) {
         uncachedDeletes.add(deletes);
         byteCount += deletes.entries().getSize();

@@ -33,6 +33,8 @@ public final class Epoch {
     /** The deletes of stored entries by {@code clear}, in all segments. */
     private long clearedBytes;
 
+    private long overheadBytes;
+
     Epoch(long number, TimerChanges timerChanges, ByteWriter outbox) {
         this.number = number;
         this.dirtyEntries = new DirtyEntries(number);
@@ -76,6 +78,11 @@ public final class Epoch {
     public long addSegmentBytes(long byteCount) {
         maxSegmentBytes += byteCount;
         return maxSegmentBytes;
+    }
+
+    /** Counts heap that the epoch's entries take beyond their serialized size. */
+    public void addOverheadBytes(long byteCount) {
+        overheadBytes += byteCount;
     }
 
     /** Returns the new total. */
@@ -129,7 +136,7 @@ public final class Epoch {
     }
 
     long getByteCount() {
-        return dirtyEntries.getByteCount() + timerChanges.getByteCount() + outbox.getSize();
+        return dirtyEntries.getByteCount() + timerChanges.getByteCount() + outbox.getSize() + overheadBytes;
     }
 
     boolean isDrained() {

@@ -79,6 +79,11 @@ public final class EffectBudget {
         return heapBytes / 2 / (isSorted ? 2 * ENTRY_HEAP_BYTES : ENTRY_HEAP_BYTES);
     }
 
+    /** Returns what {@code entryCount} entries add to their serialized size in the budgets, which allow for two copies of each byte. */
+    public static long computeOverheadBytes(long entryCount, boolean isSorted) {
+        return entryCount * (isSorted ? ENTRY_HEAP_BYTES : ENTRY_HEAP_BYTES / 2);
+    }
+
     /** Returns the most memory for the objects that a function with dead letters has emitted for one record. */
     public long getMaxBufferedOutputBytes() {
         return heapBytes / 3;

@@ -560,10 +560,14 @@ public final class KeyedExecutor implements TimerExecutor {
                 return;
             }
         }
+        int oldEntryCount = invocation.epoch.getDirtyEntries().getEntryCount();
         effects.applyEffects(queue, invocation, writeSet);
+        long overheadBytes =
+                writeSet.computeOverheadBytes(invocation.epoch.getDirtyEntries().getEntryCount() - oldEntryCount);
+        invocation.epoch.addOverheadBytes(overheadBytes);
         long stateBytes = writeSet.getStateBytes();
         long clearedBytes = writeSet.getStoredDeleteBytes();
-        long effectBytes = stateBytes + writeSet.output.getSize();
+        long effectBytes = stateBytes + overheadBytes + writeSet.output.getSize();
         if (effectBytes >= EffectBudget.LARGE_EFFECT_BYTES) {
             listener.handleLargeValue(invocation, effectBytes, loader.getFetchedBytes());
         }

@@ -109,7 +109,9 @@ final class WriteSet {
 
     /** Returns false if the effects may not grow further. A shadow may never have large ones. */
     boolean tryReserveMemory(LargeRecordBudget budget, Invocation invocation) {
-        long effectBytes = (long) getStateBytes() + output.getSize();
+        long effectBytes = (long) getStateBytes()
+                + output.getSize()
+                + EffectBudget.computeOverheadBytes((long) entryCount + timerChanges.size(), hasTrackedEntry);
         if (!budget.needsReservation(effectBytes)) {
             return true;
         } else if (reservation == null) {
@@ -161,6 +163,13 @@ final class WriteSet {
         int entryBytes = entryCount > 0 && indexCells().containsKey(key) ? 0 : deletes.addDelete(key);
         storedDeleteBytes += entryBytes;
         return entryBytes;
+    }
+
+    /** Returns the overhead of the {@code addedCount} cache entries that this has become. The cache's budget bounds a few untracked ones. */
+    long computeOverheadBytes(int addedCount) {
+        boolean isTracked = hasTrackedEntry || storedDeleteBytes > 0;
+        long byteCount = EffectBudget.computeOverheadBytes(addedCount, isTracked);
+        return isTracked || byteCount >= EffectBudget.LARGE_EFFECT_BYTES ? byteCount : 0;
     }
 
     int getStoredDeleteBytes() {

@@ -146,6 +146,7 @@ class TaskMemoryTest {
     void namesRecordWhoseSmallEntriesExceedSmallHeap() {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
         scenario.sendEvent("key", 0, "put 4000 1");
+        scenario.commitInput();
         scenario.sendEvent("key", 0, "put 15000 1");
 
         Failure failure = scenario.runUntilFailure();
@@ -378,6 +379,25 @@ class TaskMemoryTest {
         assertThat((2000 - scenario.input.countUnreadOffsets()) * outputBytes)
                 .isPositive()
                 .isLessThan(budgetBytes / taskCount);
+    }
+
+    @Test
+    void countsHeapOfSmallSortedEntriesWhileNoCheckpointCompletes() {
+        int recordCount = 1000;
+        int entryCount = 100;
+        long budgetBytes = 2L * MEBIBYTE;
+        TaskScenario scenario = startScenario(
+                TaskScenario.DEFAULT_LIMITS,
+                new TaskTiming(0, 0, 0, 0, Duration.ofHours(1).toNanos(), 0, 1000),
+                new EffectBudget(budgetBytes, 1, LARGE_HEAP_BYTES));
+        scenario.sendEvent("key", 0, "read");
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+        IntStream.range(0, recordCount).forEach(key -> scenario.sendEvent("key " + key, 0, "put " + entryCount + " 1"));
+
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        long writtenCount = (recordCount - scenario.input.countUnreadOffsets()) * entryCount;
+        assertThat(writtenCount).isPositive().isLessThan(budgetBytes / 256);
     }
 
     @Test
