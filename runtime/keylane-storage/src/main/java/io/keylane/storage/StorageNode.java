@@ -256,6 +256,9 @@ public final class StorageNode implements MessageHandler {
         metrics.stagedMemoryBytes.set(0);
         StorageContext newContext = new StorageContext(environment, settings, metrics, disk, this::handleStoreFailure);
         context = newContext;
+        if (!storeFailure.isEmpty()) {
+            newContext.recordEarlierStoreFailure();
+        }
         newContext.computeResult(
                 newContext.getLogLoop(), () -> recoverDisk(newContext, quarantinesStore), recovered -> {
                     List<JobReplica> jobs = recovered.jobs();

@@ -1,6 +1,7 @@
 package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.storage.replica.ShardReplica;
@@ -8,6 +9,7 @@ import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +34,88 @@ final class FullDiskRecoveryTest {
                 .isTrue();
         cluster.disks.get("a").setStoreFailing(false);
         job.verifyNode("a");
+    }
+
+    @Test
+    void discardsLogAfterFlushHasFailedOnNearlyFullDisks() {
+        StorageCluster cluster = new StorageCluster(4, SETTINGS);
+        ModelJob job = new ModelJob(cluster, 1, 4);
+        List<SimulatedDisk> disks = runWithoutFlushes(cluster, job);
+        long diskBytes = measureLogBytes(disks.get(0)) * 6 / 5;
+        disks.forEach(disk -> limitSpace(cluster, List.of(disk), diskBytes, 0));
+        disks.forEach(disk -> disk.setStoreFailing(true));
+        cluster.runFor(1100);
+        disks.forEach(disk -> disk.setStoreFailing(false));
+
+        job.stageEpoch();
+
+        assertThat(job.tryCommit(Duration.ofSeconds(30))).isTrue();
+        cluster.runFor(20_000);
+        assertThat(disks).allMatch(disk -> disk.getFreeBytes() > diskBytes / 3);
+        StorageCluster.REPLICAS.forEach(job::verifyNode);
+    }
+
+    private static List<SimulatedDisk> runWithoutFlushes(StorageCluster cluster, ModelJob job) {
+        List<SimulatedDisk> disks =
+                StorageCluster.REPLICAS.stream().map(cluster.disks::get).toList();
+        disks.forEach(disk -> disk.getStore().setFlushSuspended(true));
+        job.runEpochs(90);
+        return disks;
+    }
+
+    @Test
+    void flushesInTurnOnSeparateFullDisksBesideStagedEpochs() {
+        assertThat(tryCommitOnFullDisks(false)).isTrue();
+    }
+
+    /** Expected to fail: the other nodes' logs take the space that the first has freed for its flush. */
+    @Test
+    void failsToFlushInTurnOnSharedFullDisk() {
+        boolean isCommitted = tryCommitOnFullDisks(true);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(isCommitted).isTrue());
+    }
+
+    /** A flush needs half of the space of one node's log for 3 s, and each burst of epochs needs a third. */
+    private static boolean tryCommitOnFullDisks(boolean isShared) {
+        StorageCluster cluster = new StorageCluster(4, SETTINGS.withLog(new StorageSettings.Log(8 << 10, 1 << 30, 0)));
+        ModelJob job = new ModelJob(cluster, 1, 4);
+        List<SimulatedDisk> disks = runWithoutFlushes(cluster, job);
+        long diskBytes = measureLogBytes(disks.get(0));
+        List<List<SimulatedDisk>> groups =
+                isShared ? List.of(disks) : disks.stream().map(List::of).toList();
+        groups.forEach(group -> limitSpace(cluster, group, diskBytes, 0));
+
+        for (int burstIndex = 0; burstIndex < 4; burstIndex++) {
+            IntStream.range(0, 30).forEach(index -> job.stageEpoch());
+            if (!job.tryCommit(Duration.ofSeconds(30))) {
+                return false;
+            }
+            job.state.publishedEpoch = job.state.completed.epoch();
+        }
+        return true;
+    }
+
+    /** Every 10 ms, each disk of a group gets the free space of the whole group. */
+    private static void limitSpace(StorageCluster cluster, List<SimulatedDisk> group, long diskBytes, int flushMillis) {
+        long freeBytes = Math.max(
+                0,
+                group.stream()
+                        .mapToLong(disk -> diskBytes - measureLogBytes(disk))
+                        .sum());
+        for (SimulatedDisk disk : group) {
+            disk.setCapacityBytes(measureLogBytes(disk) + freeBytes);
+            disk.getStore().setFlushSuspended(flushMillis < 3000);
+        }
+        int nextFlushMillis = freeBytes < diskBytes / 2 ? 0 : flushMillis + 10;
+        cluster.simulation.schedule(10_000_000, () -> limitSpace(cluster, group, diskBytes, nextFlushMillis));
+    }
+
+    /** Also sets the disk's capacity to 0. */
+    private static long measureLogBytes(SimulatedDisk disk) {
+        disk.setCapacityBytes(0);
+        return -disk.getFreeBytes();
     }
 
     /** The node has discarded the start of its log, and has restarted before the flush. The job needs it for the quorum. */

@@ -60,6 +60,9 @@ public final class LogTrimmer {
 
     private boolean isMeasuringDisk;
 
+    /** A flush that does not fit frees its space again, so the disk never appears full by its free space. */
+    private boolean lacksFlushSpace;
+
     public LogTrimmer(StorageContext context, JobReplica job) {
         this.context = context;
         this.job = job;
@@ -125,6 +128,7 @@ public final class LogTrimmer {
             freeBytes = byteCount;
             measuredLogBytes = logBytes;
             freeWeightBytes = (long) ((double) byteCount * (getWeightBytes() + 1.0) / (log.getDiskBytes() + 1.0));
+            lacksFlushSpace = context.followsStoreFailure() && !hasSpaceForRepair();
             // Only whole files can be deleted, and only if another one follows.
             List<LogFile> files = log.getFiles();
             if (log.getFailure().isEmpty()
@@ -157,6 +161,11 @@ public final class LogTrimmer {
         return unflushedWeightBytes == 0 || unflushedBytes <= maxBytes;
     }
 
+    /** Returns whether live segments must leave the free space to a flush. A full disk that has discarded nothing shows its failure by a write. */
+    public boolean isAwaitingFlush() {
+        return hasDiscardedSegments || (!isDiskFull() && !hasSpaceForRepair());
+    }
+
     /** Returns the epoch through which peers should flush so that a full disk can delete its closed files, or 0. */
     public long getRequestedFlushEpoch() {
         List<LogFile> files = log.getFiles();
@@ -170,7 +179,7 @@ public final class LogTrimmer {
 
     /** A disk that refuses writes may be full. */
     public boolean isDiskFull() {
-        return !log.getFailure().isEmpty() || freeBytes < settings.fileBytes() / FULL_DISK_DIVISOR;
+        return !log.getFailure().isEmpty() || lacksFlushSpace || freeBytes < settings.fileBytes() / FULL_DISK_DIVISOR;
     }
 
     private List<CheckpointId> readDurablePositions(List<ShardReplica> shards) {

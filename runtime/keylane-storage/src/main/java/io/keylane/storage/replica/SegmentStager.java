@@ -176,7 +176,9 @@ public final class SegmentStager {
             return false;
         }
         // A committed segment is part of a catch-up, and no checkpoint waits for it.
-        if (isOverloaded || (job.getProgress().isCommitted(batch.checkpoint()) && !trimmer.hasSpaceForRepair())) {
+        if (isOverloaded
+                || trimmer.isAwaitingFlush()
+                || (job.getProgress().isCommitted(batch.checkpoint()) && !trimmer.hasSpaceForRepair())) {
             // A refusal would open a gap, whose repair would fill the backlog again.
             holdOrphan(request);
             scheduleRetry();

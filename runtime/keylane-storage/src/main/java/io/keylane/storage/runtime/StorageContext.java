@@ -45,6 +45,7 @@ public final class StorageContext {
     private volatile @Nullable StateStore store;
     private volatile @Nullable StoreProvider storeProvider;
     private volatile boolean isClosed;
+    private boolean followsStoreFailure;
 
     /** {@code failureHandler} runs on the main loop when a task fails with a store or I/O error. */
     public StorageContext(
@@ -75,6 +76,15 @@ public final class StorageContext {
 
     public StorageMetrics getMetrics() {
         return metrics;
+    }
+
+    public void recordEarlierStoreFailure() {
+        followsStoreFailure = true;
+    }
+
+    /** Returns whether a failure of the store, such as a flush that did not fit, has ended the previous opening. */
+    public boolean followsStoreFailure() {
+        return followsStoreFailure;
     }
 
     public Disk getDisk() {
