@@ -1,4 +1,4 @@
-# A restore was refused after an idle job had restarted
+# control-4: a restore was refused after an idle job had restarted
 
 **Found by** a model's independent test of the operator's tools.
 
