@@ -107,12 +107,12 @@ final class WriteSet {
         }
     }
 
-    /** Returns false if the effects may not grow further. A shadow may never have large ones. */
+    /** Returns false if the effects may not grow further, and from then on even if they shrink. A shadow may never have large ones. */
     boolean tryReserveMemory(LargeRecordBudget budget, Invocation invocation) {
         long effectBytes = (long) getStateBytes()
                 + output.getSize()
                 + EffectBudget.computeOverheadBytes((long) entryCount + timerChanges.size(), hasTrackedEntry);
-        if (!budget.needsReservation(effectBytes)) {
+        if (reservation == null && !budget.needsReservation(effectBytes)) {
             return true;
         } else if (reservation == null) {
             reservation = new LargeRecordBudget.Reservation(
