@@ -9,6 +9,7 @@ import io.keylane.kafka.publish.RecordTarget;
 import io.keylane.kafka.publish.StreamProducer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
@@ -38,6 +39,11 @@ final class KafkaStreamWriter implements StreamWriter {
 
     void fenceProducers() {
         runAction(producer::fenceProducers);
+    }
+
+    @Override
+    public void setReplayCheck(Predicate<byte[]> isReplayable) {
+        producer.setReplayCheck(isReplayable);
     }
 
     @Override

@@ -54,6 +54,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     private final ReaderAlignment alignment;
     private final Runnable wakeUp;
     private final RecordMerger merger;
+    private final RetentionMonitor retention;
     private final List<PartitionInput> inputs;
     private final long switchEndMillis;
     private final Queue<Sample> newSamples = new ConcurrentLinkedQueue<>();
@@ -101,6 +102,8 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 WINDOW_BYTES,
                 2 * bufferBytes,
                 Path.of(System.getProperty("java.io.tmpdir")));
+        retention = new RetentionMonitor(topic, partitions.size(), wakeUp);
+        merger.setExpiryCheck(retention::isExpiring);
         switchEndMillis = BrokerClient.getMonotonicMillis() + switchTimeoutMillis;
         updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
@@ -249,6 +252,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             closeScanner();
         }
         if (request != null) {
+            retention.requestLookup();
             if (scanner == null) {
                 scanner = new BacklogScanner(topic, request, merger.getBacklogIndex(), alignment, wakeUp);
             }

@@ -8,17 +8,24 @@ import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -313,6 +320,24 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
+    /** The partition has the offsets 40 to 119. {@code ageMillis} and {@code offset} are those of the last expiring record. */
+    @ParameterizedTest
+    @CsvSource({"retention.ms, 4000000, 3100000, 60", "retention.bytes, 1000000, 0, 59"})
+    void findsRecordsInLastQuarterOfRetention(String setting, String value, long ageMillis, long offset)
+            throws Exception {
+        createEmptyTopic(1);
+        broker.changeConfig(new ConfigResource(ConfigResource.Type.TOPIC, topic), setting, value);
+        broker.produceRecords(Collections.nCopies(120, new ProducerRecord<>(topic, "0")));
+        broker.deleteRecords(new TopicPartition(topic, 0), 40);
+        var answer = new CountDownLatch(1);
+        var monitor = new RetentionMonitor(new Fetcher.Topic(cluster.getProperties(), topic, ""), 1, answer::countDown);
+        monitor.requestLookup();
+        answer.await();
+
+        assertThat(monitor.isExpiring(createRecord(offset, ageMillis))).isTrue();
+        assertThat(monitor.isExpiring(createRecord(60, 2_900_000))).isFalse();
+    }
+
     @Test
     void dividesBufferAmongOpenReaders() {
         List<PartitionOffset> starts = source.discoverPartitions();
@@ -357,6 +382,21 @@ class AddedPartitionTest extends BrokerFixture {
 
             assertThat(reader.records).map(record -> record.offset()).isSorted().doesNotHaveDuplicates();
         }
+    }
+
+    private ConsumerRecord<String, String> createRecord(long offset, long ageMillis) {
+        return new ConsumerRecord<>(
+                topic,
+                0,
+                offset,
+                System.currentTimeMillis() - ageMillis,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                "",
+                "",
+                new RecordHeaders(),
+                Optional.empty());
     }
 
     private void createEmptyTopic(int partitionCount) {

@@ -16,10 +16,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.EndTxnResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An output topic without transactions is recreated with one partition, in a cluster that may have brokers of Kafka 4.0. */
+/** An output topic is recreated with one partition, in a cluster that may have brokers of Kafka 4.0. */
 @Timeout(120)
 class RecreatedOutputTest {
     private static TestBroker broker;
@@ -79,6 +85,61 @@ class RecreatedOutputTest {
         }
     }
 
+    /** A lookup waits 2 s for a missing topic, so the first one of the takeover misses it, and a second one would find it. */
+    @Test
+    void publishesOnceIfTopicIsCreatedDuringTakeover() throws Exception {
+        RequestProxy.HeldRequest batch = recreateTopicWithBatchInFlight(1);
+        String formerId = getTopicIdText();
+        try (AdminSession session = broker.openAdmin()) {
+            session.sendRequest(admin -> admin.deleteTopics(List.of(topic)).all());
+        }
+        var creation = CompletableFuture.runAsync(
+                () -> broker.createTopic(topic, Map.of()), CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS));
+        try (StreamWriter second = openStream()) {
+            publishValues(second, 0, "a");
+        } catch (KafkaException exception) {
+            assertThat(exception).hasMessageContaining("does not exist");
+        }
+        creation.get();
+        try (StreamWriter third = openStream()) {
+            if (third.readProgress()[0] == 0) {
+                publishValues(third, 0, "a");
+            }
+            replaceTopicId(batch.frame(), formerId);
+            batch.deliverRequest();
+
+            TestOutput.assertVisibleOutput(sink, third, source, "a");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"END_TXN, 0", "PRODUCE, 1"})
+    void repeatsOpenTransactionUnlessNewTopicHasItsRecords(ApiKeys heldApiKey, int expectedProgress) throws Exception {
+        broker.createTopic(topic, Map.of());
+        KafkaCluster cluster = openConnectors(Map.of());
+        String formerId = getTopicIdText();
+        try (StreamWriter former = openStream()) {
+            former.startAttempt(new byte[1]);
+            var interception = broker.getProxy().holdNextRequest(heldApiKey);
+            var publication = CompletableFuture.runAsync(() -> publishValues(former, 0, "a"));
+            RequestProxy.HeldRequest request = interception.get();
+            broker.recreateTopic(cluster, topic, 1);
+            // It waits for the new partition, which then gets the marker.
+            assertThat(getTopicIdText()).isNotEqualTo(formerId);
+            if (heldApiKey == ApiKeys.PRODUCE) {
+                replaceTopicId(request.frame(), formerId);
+                commitRequest(request);
+            }
+            request.client().close();
+            assertThatThrownBy(publication::get).hasCauseInstanceOf(KafkaException.class);
+        }
+        try (StreamWriter takeover = openStream()) {
+            takeover.setReplayCheck(progress -> true);
+
+            assertThat(takeover.readProgress()).containsExactly(expectedProgress);
+        }
+    }
+
     @Test
     void stopsUntilPartitionOfStoredRecordIsAdded() throws Exception {
         recreateTopicWithBatchInFlight(2);
@@ -101,12 +162,7 @@ class RecreatedOutputTest {
     @Test
     void sendsNoBatchWhilePreviousOneIsUnanswered() throws Exception {
         broker.createTopic(topic, TestOutput.SEQUENCE_CONFIG);
-        KafkaCluster cluster = KafkaCluster.builder(broker.getProxy().getAddress())
-                .setProgressTopic(topic + "-progress")
-                .setProperty("batch.size", "100")
-                .build();
-        source = KafkaSource.builder(cluster, topic).build();
-        sink = TestOutput.openSink(cluster, topic);
+        openConnectors(Map.of("batch.size", "100"));
         String[] values = {"b".repeat(200), "c".repeat(200), "d".repeat(200)};
         try (StreamWriter writer = openStream()) {
             writer.startAttempt(new byte[1]);
@@ -127,11 +183,7 @@ class RecreatedOutputTest {
     /** Returns a killed writer's request with the value "a" for partition 0. It has the new topic's id, since Kafka 4.0 reads only the name. */
     private RequestProxy.HeldRequest recreateTopicWithBatchInFlight(int formerCount) throws Exception {
         broker.createTopic(new NewTopic(topic, formerCount, (short) 1).configs(TestOutput.SEQUENCE_CONFIG));
-        KafkaCluster cluster = KafkaCluster.builder(broker.getProxy().getAddress())
-                .setProgressTopic(topic + "-progress")
-                .build();
-        source = KafkaSource.builder(cluster, topic).build();
-        sink = TestOutput.openSink(cluster, topic);
+        KafkaCluster cluster = openConnectors(Map.of());
         String formerId = getTopicIdText();
         StreamWriter former = openStream();
         former.startAttempt(new byte[1]);
@@ -141,9 +193,41 @@ class RecreatedOutputTest {
         former.close();
         assertThatThrownBy(publication::get).hasMessageContaining("closed");
         broker.recreateTopic(cluster, topic, 1);
-        int idOffset = new String(frame, ISO_8859_1).indexOf(formerId);
-        ByteBuffer.wrap(frame).put(idOffset, getTopicIdText().getBytes(ISO_8859_1));
+        replaceTopicId(frame, formerId);
         return interception.get();
+    }
+
+    private KafkaCluster openConnectors(Map<String, String> properties) {
+        KafkaCluster.Builder builder = KafkaCluster.builder(broker.getProxy().getAddress());
+        properties.forEach(builder::setProperty);
+        KafkaCluster cluster = builder.setProgressTopic(topic + "-progress").build();
+        source = KafkaSource.builder(cluster, topic).build();
+        sink = TestOutput.openSink(cluster, topic);
+        return cluster;
+    }
+
+    /** A progress record before the batch also has the id. */
+    private void replaceTopicId(byte[] frame, String formerId) {
+        int idOffset = new String(frame, ISO_8859_1).lastIndexOf(formerId);
+        ByteBuffer.wrap(frame).put(idOffset, getTopicIdText().getBytes(ISO_8859_1));
+    }
+
+    private void commitRequest(RequestProxy.HeldRequest batches) throws IOException {
+        try (AdminSession session = broker.openAdmin()) {
+            batches.deliverRequest();
+            var state = session.describeProducers(new TopicPartition(topic, 0)).get(0);
+            var request = new EndTxnRequestData()
+                    .setTransactionalId("keylane-" + topic + "-0")
+                    .setProducerId(state.producerId())
+                    .setProducerEpoch((short) state.producerEpoch())
+                    .setCommitted(true);
+            EndTxnResponse response = SharedClients.forProperties(new ClientProperties(broker.getAddress(), Map.of()))
+                    .runRequests(
+                            "commit",
+                            retries -> retries.callAnyBroker(
+                                    new EndTxnRequest.Builder(request, true), EndTxnResponse.class));
+            assertThat(response.error()).isEqualTo(Errors.NONE);
+        }
     }
 
     /** Returns one character for each byte of the id. It waits for the topic's leaders. */

@@ -160,6 +160,28 @@ class RepeatedTakeoverTest extends BrokerFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void repeatsTransactionInRecreatedTopicUnlessItsMarkersWereSeen(boolean isDeletedBeforeCommit) throws Exception {
+        if (isDeletedBeforeCommit) {
+            RequestProxy.HeldRequest commit = crashBeforeCommit(this::publishValue);
+            broker.recreateTopic(proxiedCluster, topic, 1);
+            commit.deliverRequest();
+        } else {
+            try (StreamWriter writer = openStream()) {
+                publishValue(writer);
+            }
+            broker.recreateTopic(proxiedCluster, topic, 1);
+        }
+        int expectedProgress = isDeletedBeforeCommit ? 0 : 1;
+        try (StreamWriter takeover = openStream()) {
+            takeover.setReplayCheck(progress -> progress[0] == 0);
+            assertThat(takeover.readProgress()).containsExactly(expectedProgress);
+        }
+
+        assertProgressAtEachTakeover(expectedProgress);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void ignoresAbortOfNextTransactionAfterMarkerWasDeleted(boolean isCommitted) throws Exception {
         endTransaction(isCommitted);
         deleteOutput();

@@ -1,5 +1,6 @@
 package io.keylane.api.connector;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,12 @@ public interface StreamWriter extends AutoCloseable {
     /** Ends the message of an error that reports lost or unverifiable output. */
     String LOST_OUTPUT_REMEDY = "Restore an earlier savepoint with --replace --repeat-output to publish it again, or"
             + " export and import the state with --replace to continue without it.";
+
+    /**
+     * May precede {@link #readProgress}. {@code isReplayable} tells whether the job still stores all records after a progress, and has
+     * counted none of them as published. A writer that cannot tell whether those became visible may then return that progress.
+     */
+    default void setReplayCheck(Predicate<byte[]> isReplayable) {}
 
     /**
      * Returns the stored progress, or null if there is none. The engine publishes all records after it. It may wait until

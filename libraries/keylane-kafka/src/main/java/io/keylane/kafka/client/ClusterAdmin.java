@@ -2,6 +2,7 @@ package io.keylane.kafka.client;
 
 import io.keylane.api.connector.ConnectorException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -105,9 +106,19 @@ public final class ClusterAdmin {
      * @throws KafkaException if a broker lacks the topic or has another id for it
      */
     public void requireTopicId(String name, Uuid topicId) {
-        for (Node node : client.getView().responsiveBrokers()) {
-            var request = new MetadataRequest.Builder(List.of(name), /* allowAutoTopicCreation= */ false);
-            MetadataResponse response = retries.callBroker(node, request, MetadataResponse.class);
+        requireTopicId(name, topicId, client.getView().responsiveBrokers());
+    }
+
+    /** Asks only {@code nodes}. */
+    public void requireTopicId(String name, Uuid topicId, Collection<Node> nodes) {
+        List<BrokerCall> calls = nodes.stream()
+                .map(node -> client.startCall(
+                        node, new MetadataRequest.Builder(List.of(name), /* allowAutoTopicCreation= */ false)))
+                .toList();
+        for (BrokerCall call : calls) {
+            MetadataResponse response =
+                    retries.awaitResponse(call, MetadataResponse.class, view -> !view.responsiveBrokers()
+                            .contains(call.getNode()));
             var topic = response == null ? null : response.data().topics().find(name);
             Errors error = topic == null ? null : Errors.forCode(topic.errorCode());
             if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -51,6 +52,7 @@ public final class StreamProducer implements AutoCloseable {
     private final AtomicInteger announcedCount = new AtomicInteger();
     private volatile int pendingPublicationCount;
     private volatile boolean defersProgress;
+    private volatile Predicate<byte[]> isReplayable = progress -> false;
 
     public StreamProducer(StreamConfig config) {
         this.config = config;
@@ -68,6 +70,11 @@ public final class StreamProducer implements AutoCloseable {
     /** Returns once no earlier writer can commit a progress record. */
     public void fenceProducers() {
         transactions.runLocked(session::fenceProducers);
+    }
+
+    /** See {@link io.keylane.api.connector.StreamWriter#setReplayCheck}. */
+    public void setReplayCheck(Predicate<byte[]> newIsReplayable) {
+        isReplayable = newIsReplayable;
     }
 
     /** Returns the progress from which the stream must be given its records, or an empty array. */
@@ -204,7 +211,7 @@ public final class StreamProducer implements AutoCloseable {
         if (state == null) {
             transactions.runLocked(() -> {
                 stateProducerId = session.getProducer().producerId;
-                var recovery = new StreamRecovery(session, committer, log, config.catalog());
+                var recovery = new StreamRecovery(session, committer, log, config.catalog(), isReplayable);
                 state = recovery.recoverStream(config.topics(), config.settings());
                 if (recovery.hasAbortedOutput()) {
                     sizeLimit.recordAbort();

@@ -13,8 +13,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,15 +33,22 @@ final class StreamRecovery {
     private final TransactionCommitter committer;
     private final ProgressLog log;
     private final TopicCatalog catalog;
+    private final Predicate<byte[]> isReplayable;
     private final RetryLoop retries;
     private final Map<TopicPartition, ProducerStates> states = new HashMap<>();
     private boolean hasAbortedOutput;
 
-    StreamRecovery(TransactionSession session, TransactionCommitter committer, ProgressLog log, TopicCatalog catalog) {
+    StreamRecovery(
+            TransactionSession session,
+            TransactionCommitter committer,
+            ProgressLog log,
+            TopicCatalog catalog,
+            Predicate<byte[]> isReplayable) {
         this.session = session;
         this.committer = committer;
         this.log = log;
         this.catalog = catalog;
+        this.isReplayable = isReplayable;
         retries = session.beginOperation("read the progress of an output stream");
     }
 
@@ -50,6 +59,12 @@ final class StreamRecovery {
                 log.findLastEntry(retries, getStates(log.getPartition()).endOffset());
         ProgressRecord record = ProgressRecord.decodeRecord(entry == null ? new byte[0] : entry.value());
         Map<String, Uuid> topicIds = lookUpTopics(topics, record);
+        for (String name : topics) {
+            if (!topicIds.containsKey(name)) {
+                // The stream would forget its positions, which the topic's successor may need.
+                throw new KafkaException("Kafka topic '%s' does not exist".formatted(name));
+            }
+        }
         try {
             return resolveStream(entry, record, topicIds, settings);
         } catch (ConnectorException exception) {
@@ -67,7 +82,7 @@ final class StreamRecovery {
         Set<TopicPartition> uncommitted = entry == null
                 ? Set.of()
                 : new TransactionAudit(retries, log.getPartition().topic(), entry, states)
-                        .findUncommittedPartitions(record, topicIds);
+                        .findUncommittedPartitions(record, topicIds, () -> isUnconfirmed(entry, record));
         hasAbortedOutput = !uncommitted.isEmpty();
         boolean hasSameProducer = entry != null && entry.producerId() == session.getProducer().producerId;
 
@@ -116,6 +131,15 @@ final class StreamRecovery {
     /** Returns whether {@link #recoverStream} has found records of the last transaction that are not committed. */
     boolean hasAbortedOutput() {
         return hasAbortedOutput;
+    }
+
+    /** Returns whether neither this process nor the job knows that the writer has seen all markers of the transaction. */
+    private boolean isUnconfirmed(ProgressLog.Entry entry, ProgressRecord record) {
+        return !catalog.isTransactionConfirmed(
+                        session.getTransactionalId(),
+                        new ProducerIdAndEpoch(entry.producerId(), (short) entry.producerEpoch()))
+                && record.previousProgress().length > 0
+                && isReplayable.test(record.previousProgress());
     }
 
     private static boolean hasCommittedOutput(ProgressRecord record, Set<TopicPartition> uncommitted) {

@@ -9,8 +9,9 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 
-/** The most recently read settings of the topics that this process writes in one cluster. Thread-safe. */
+/** The most recently read settings of the topics that this process writes in one cluster, and what outlives its writers. Thread-safe. */
 public final class TopicCatalog {
     private static final int MAX_PROGRESS_REPLICA_COUNT = 3;
 
@@ -32,6 +33,9 @@ public final class TopicCatalog {
 
     /** By topic and its id, the partition counts with which the current attempt has encoded records. */
     private final Map<String, Map<Uuid, Integer>> encodedCountsByTopic = new ConcurrentHashMap<>();
+
+    /** By transactional id, the last transaction whose markers this process has seen. */
+    private final Map<String, ProducerIdAndEpoch> confirmedTransactions = new ConcurrentHashMap<>();
 
     private volatile boolean mayHaveKafka40Broker = true;
 
@@ -114,6 +118,14 @@ public final class TopicCatalog {
                 .anyMatch(
                         count -> !count.getKey().equals(settings.id()) && count.getValue() > settings.partitionCount());
         return hasLargerPredecessor ? settings.withSequenceProblem("it was recreated with fewer partitions") : settings;
+    }
+
+    void confirmTransaction(String transactionalId, ProducerIdAndEpoch producer) {
+        confirmedTransactions.put(transactionalId, producer);
+    }
+
+    boolean isTransactionConfirmed(String transactionalId, ProducerIdAndEpoch producer) {
+        return producer.equals(confirmedTransactions.get(transactionalId));
     }
 
     /** Such a broker appends a batch to whichever topic has its name. */

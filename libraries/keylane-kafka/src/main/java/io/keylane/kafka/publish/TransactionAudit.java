@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -28,9 +29,11 @@ record TransactionAudit(
      * Returns the partitions whose records of the transaction must be published again.
      *
      * @param topicIds the current ids of the existing topics
+     * @param isUnconfirmed whether a deleted partition may have missed its marker: Kafka commits a transaction all the same
      * @throws ConnectorException if Kafka has lost writes, or no marker shows the outcome
      */
-    Set<TopicPartition> findUncommittedPartitions(ProgressRecord record, Map<String, Uuid> topicIds) {
+    Set<TopicPartition> findUncommittedPartitions(
+            ProgressRecord record, Map<String, Uuid> topicIds, BooleanSupplier isUnconfirmed) {
         Set<TopicPartition> uncommitted = new HashSet<>();
         Set<TopicPartition> deleted = new HashSet<>();
         Map<TopicPartition, Long> undecidedOffsets = new HashMap<>();
@@ -67,9 +70,20 @@ record TransactionAudit(
         }
         if (!hasCommitMarker) {
             uncommitted.addAll(undecidedOffsets.keySet());
+        }
+        if (!deleted.isEmpty()
+                && (!hasCommitMarker
+                        || (isUnconfirmed.getAsBoolean() && deleted.stream().noneMatch(this::hasRecordsInSuccessor)))) {
             uncommitted.addAll(deleted);
         }
         return uncommitted;
+    }
+
+    /** Kafka 4.0 appends a batch to whichever topic has its name. */
+    private boolean hasRecordsInSuccessor(TopicPartition partition) {
+        return states.containsKey(partition)
+                && getStates(partition).findState(entry.producerId()) != null
+                && openHistory(partition).hasRecords(entry.producerEpoch());
     }
 
     private ProducerHistory.Outcome findOutcome(TopicPartition partition, ProgressRecord.Position position) {

@@ -2,6 +2,7 @@ package io.keylane.kafka.publish;
 
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.ClusterView;
 import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
@@ -9,8 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -88,7 +92,9 @@ final class TransactionCommitter {
         if (wasRepeated) {
             requireCommitMarkers(outputs, producer);
         }
+        requireSameTopics(outputs);
         outputs.forEach(PartitionOutput::endTransaction);
+        config.catalog().confirmTransaction(config.transactionalId(), producer);
     }
 
     /**
@@ -161,6 +167,23 @@ final class TransactionCommitter {
                         .formatted(config.transactionalId(), partition));
             }
         }
+    }
+
+    /** Kafka writes a marker to whichever topic has the name, so one in a recreated topic commits no record of the deleted one. */
+    private void requireSameTopics(List<PartitionOutput> outputs) {
+        var admin = new ClusterAdmin(session.beginOperation("check the ids of the output topics"));
+        outputs.stream()
+                .collect(Collectors.groupingBy(PartitionOutput::getTopicId))
+                .forEach((topicId, topicOutputs) -> {
+                    ClusterView view = client.getView();
+                    Set<Node> leaders = topicOutputs.stream()
+                            .flatMap(output -> Stream.ofNullable(view.findLeader(output.getPartition())))
+                            .collect(Collectors.toSet());
+                    admin.requireTopicId(
+                            topicOutputs.get(0).getPartition().topic(),
+                            topicId,
+                            leaders.isEmpty() ? view.responsiveBrokers() : leaders);
+                });
     }
 
     private Map<TopicPartition, ProducerStates> lookUpStates(RetryLoop retries, List<PartitionOutput> outputs) {

@@ -45,6 +45,10 @@ final class TransactionSession {
         coordinator = new CoordinatorClient(FindCoordinatorRequest.CoordinatorType.TRANSACTION, transactionalId);
     }
 
+    String getTransactionalId() {
+        return transactionalId;
+    }
+
     ProducerIdAndEpoch getProducer() {
         return producer;
     }

@@ -209,6 +209,7 @@ public final class Publisher {
             stream.readProgress(
                     Objects.requireNonNull(destination),
                     assignment.jobInstanceId(),
+                    takeover::isReplayable,
                     stored -> takeover.resumeFromProgress(stored, this::reportConflict));
         }
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,11 +75,16 @@ final class StreamHandle {
     }
 
     /** Ignores the reservation of a restored job that writes other output. */
-    void readProgress(Destination destination, String jobInstanceId, Consumer<Optional<StreamProgress>> onRead) {
+    void readProgress(
+            Destination destination,
+            String jobInstanceId,
+            Predicate<StreamProgress> isReplayable,
+            Consumer<Optional<StreamProgress>> onRead) {
         runCall(
                 blockingLoop,
                 "read the progress of",
                 () -> {
+                    getWriter().setReplayCheck(bytes -> isReplayable.test(StreamProgress.decodeProgress(bytes)));
                     var progress =
                             Optional.ofNullable(getWriter().readProgress()).map(StreamProgress::decodeProgress);
                     if (progress.isPresent()

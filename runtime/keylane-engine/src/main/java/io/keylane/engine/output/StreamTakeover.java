@@ -78,6 +78,15 @@ final class StreamTakeover {
         publishFrom(new StreamProgress(parent.attempt(), assignment.takeover().publishedEpoch() + 1, 0));
     }
 
+    /** Returns whether a takeover from {@code progress} would publish each record after it. Any thread may call it. */
+    boolean isReplayable(StreamProgress progress) {
+        long publishedEpoch = assignment.takeover().publishedEpoch();
+        boolean hasPosition = streamIndex < assignment.takeover().streams().size();
+        return progress.attempt() == parent.attempt()
+                && publishedEpoch < parent.epoch()
+                && (progress.epoch() > publishedEpoch || (hasPosition && !isBehindDeletedOutput(progress)));
+    }
+
     private @Nullable String findConflict(@Nullable StreamProgress progress) {
         if (progress != null && progress.attempt() >= StreamProgress.RESERVED_ATTEMPT) {
             return ("Output stream %d is ahead of attempt=%d, because a job that was restored from a savepoint has continued"

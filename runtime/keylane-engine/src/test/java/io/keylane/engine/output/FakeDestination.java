@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A destination of UTF-8 records, in which opening a stream fences its earlier writers. */
@@ -24,6 +25,7 @@ public final class FakeDestination implements Destination {
     /** Whether a publication stays pending while another is announced. */
     boolean returnsEarly;
 
+    final Map<Integer, Predicate<byte[]>> replayChecksByStream = new HashMap<>();
     long maxPublicationBytes = Long.MAX_VALUE;
     int transactionCount;
     int openWriterCount;
@@ -78,6 +80,11 @@ public final class FakeDestination implements Destination {
 
         FakeWriter(int streamIndex) {
             this.streamIndex = streamIndex;
+        }
+
+        @Override
+        public void setReplayCheck(Predicate<byte[]> isReplayable) {
+            replayChecksByStream.put(streamIndex, isReplayable);
         }
 
         @Override

@@ -277,6 +277,27 @@ class PublisherTest {
         }
     }
 
+    /** The epochs 1 and 4 have output, and the coordinators know of the publications through {@code publishedEpoch}. */
+    @ParameterizedTest
+    @CsvSource({"1, 1, 3, false", "1, 2, 3, true", "1, 4, 3, true", "1, 1, 0, true", "1, 2, 4, false", "2, 5, 3, false"
+    })
+    void offersReplayOnlyOfOutputThatIsNotCountedAsPublished(
+            int attempt, long epoch, long publishedEpoch, boolean isReplayable) {
+        Publisher publisher = startFirstAttempt().get(0);
+        for (int index = 1; index <= 4; index++) {
+            addEpoch(publisher, 0, index, index == 1 || index == 4 ? 1 : 0, 0);
+        }
+        publisher.completeCheckpoint(3);
+        cluster.runFor(SETTLE_TIME);
+        streamPositions = List.of(publisher.getStreamPosition());
+
+        createPublishers(2, new CheckpointId(1, 4), 1, publishedEpoch).get(0).start();
+        cluster.runFor(SETTLE_TIME);
+
+        byte[] progress = new StreamProgress(attempt, epoch, 0).encodeProgress();
+        assertThat(destination.replayChecksByStream.get(0).test(progress)).isEqualTo(isReplayable);
+    }
+
     @Test
     void keepsOutboxesUntilDeferredProgressIsStoredAndEndsDeferralAtStop() {
         destination.defersProgress = true;

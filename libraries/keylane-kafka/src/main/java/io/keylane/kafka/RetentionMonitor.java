@@ -1,0 +1,105 @@
+package io.keylane.kafka;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.kafka.client.BrokerClient;
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.OffsetQuery;
+import io.keylane.kafka.client.RetryLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells which records of a topic may expire while a {@link BacklogScanner} reads the rest: those in the last quarter of their retention.
+ *
+ * <p>Thread ownership: the task's thread. Each lookup has a thread of its own, and there is one at a time.
+ */
+final class RetentionMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetentionMonitor.class);
+    private static final long LOOKUP_INTERVAL_MILLIS = 500;
+    private static final int MARGIN_DIVISOR = 4;
+
+    private final Fetcher.Topic topic;
+    private final List<TopicPartition> partitions;
+    private final Runnable wakeUp;
+    private volatile long nextLookupMillis = Long.MIN_VALUE;
+    private volatile boolean isConfigRefused;
+    private volatile long minSafeTimestamp = Long.MIN_VALUE;
+    private volatile long[] minSafeOffsets;
+
+    RetentionMonitor(Fetcher.Topic topic, int partitionCount, Runnable wakeUp) {
+        this.topic = topic;
+        this.wakeUp = wakeUp;
+        partitions = IntStream.range(0, partitionCount)
+                .mapToObj(partition -> new TopicPartition(topic.name(), partition))
+                .toList();
+        minSafeOffsets = new long[partitionCount];
+    }
+
+    /** Returns false until a lookup has completed. */
+    boolean isExpiring(ConsumerRecord<?, ?> record) {
+        return record.timestamp() < minSafeTimestamp || record.offset() < minSafeOffsets[record.partition()];
+    }
+
+    /** Starts a lookup, unless one is running or recent. */
+    void requestLookup() {
+        if (BrokerClient.getMonotonicMillis() >= nextLookupMillis) {
+            nextLookupMillis = Long.MAX_VALUE;
+            Thread thread = new Thread(this::runLookup, "kafka-retention-" + topic.name());
+            thread.setDaemon(true);
+            thread.start();
+        }
+    }
+
+    private void runLookup() {
+        try {
+            minSafeOffsets = SharedClients.forProperties(topic.properties())
+                    .runRequests("read the retention of topic '%s'".formatted(topic.name()), this::lookUpLimits);
+            wakeUp.run();
+        } catch (ConnectorException exception) {
+            LOGGER.debug("The merge keeps its last retention limits", exception);
+        } finally {
+            nextLookupMillis = BrokerClient.getMonotonicMillis() + LOOKUP_INTERVAL_MILLIS;
+        }
+    }
+
+    /** Sets {@code minSafeTimestamp}, and returns the offsets. Under a limit of size or an unknown one, they count once a log is trimmed. */
+    private long[] lookUpLimits(RetryLoop retries) {
+        Map<String, String> config = readConfig(retries);
+        boolean isDeleting = config.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
+                .contains(TopicConfig.CLEANUP_POLICY_DELETE);
+        long retentionMillis = Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"));
+        minSafeTimestamp = isDeleting && retentionMillis >= 0
+                ? System.currentTimeMillis() - (retentionMillis - retentionMillis / MARGIN_DIVISOR)
+                : Long.MIN_VALUE;
+        if (!isDeleting || Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "0")) < 0) {
+            return new long[partitions.size()];
+        }
+        var startOffsets = OffsetQuery.listLowerBounds(retries, partitions, OffsetQuery.Target.LOG_START);
+        var endOffsets = OffsetQuery.listLowerBounds(retries, partitions, OffsetQuery.Target.HIGH_WATERMARK);
+        return partitions.stream()
+                .mapToLong(partition -> {
+                    long startOffset = Objects.requireNonNull(startOffsets.get(partition));
+                    long endOffset = Objects.requireNonNull(endOffsets.get(partition));
+                    return startOffset == 0 ? 0 : startOffset + (endOffset - startOffset) / MARGIN_DIVISOR;
+                })
+                .toArray();
+    }
+
+    /** Returns no setting without DescribeConfigs on the topic. */
+    private Map<String, String> readConfig(RetryLoop retries) {
+        try {
+            return isConfigRefused ? Map.of() : new ClusterAdmin(retries).describeTopicConfig(topic.name());
+        } catch (AuthorizationException exception) {
+            isConfigRefused = true;
+            return Map.of();
+        }
+    }
+}
