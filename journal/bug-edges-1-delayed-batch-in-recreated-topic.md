@@ -14,7 +14,9 @@
 **Rejected.** Transactions for all output on 4.0 would show duplicates to `read_uncommitted` consumers. The old producer id cannot be fenced: a higher epoch needs a batch with a record, or Alter on the cluster.
 
 **The same cause, as a loss.** Kafka 4.0 could refuse a batch between deletion and creation, and append the next pipelined one to the new topic, whose sequence then confirmed both. The new log cannot tell that from a batch
-that the old topic took. So there a partition now has one batch in flight. The tester found this by reading; it was not reproduced.
+that the old topic took. So there a partition now has one batch in flight. A model's later test reproduced it on 4.0.1 (backlog-4), with 11 lost results.
+
+**The rest (backlog-3).** That test also found that a takeover forgot the sequences if its first lookup missed the topic, and its second found the new one. A missing topic of a sink now ends the attempt at the first.
 
 **Tests.** `RecreatedOutputTest`, which rewrites the request's topic id.
 

@@ -33,7 +33,7 @@ An index of the whole backlog would need disk space even for ascending timestamp
 The dependencies of keys that were acknowledged in turn and have correct timestamps are all true, so they form no cycle with the offsets. A cycle needs a key that was written concurrently or is misdated itself. It is broken at its earliest head,
 which is right with correct clocks. Only there does a threshold remain: a head that is over 20 s ahead of its predecessor, or 2 minutes where [a move explains it](bug-clients-6-concurrent-key-reverses-other-keys.md), counts as misdated.
 
-**Cost.** A backlog beyond the windows is fetched twice, and its disordered parts three times. Nothing is emitted during the first pass, which each attempt repeats and which waits for open transactions. A job stops if `java.io.tmpdir` lacks the space for the index.
+**Cost.** A backlog beyond the windows is fetched twice, and its disordered parts three times. Only [expiring records](bug-backlog-1-retention-during-scan.md) are emitted during the first pass, which each attempt repeats and which waits for open transactions. A job stops if `java.io.tmpdir` lacks the space for the index.
 The backlog of 2 million records below was read at 24,000 records/s, on three cores that also ran tests. On those, 2 million records in 64 partitions, whose keys moved 40 times, were merged in order
 at 21,000 records/s, and at 7,400 with runs of other records that were a day off, which put all of them into the index.
 

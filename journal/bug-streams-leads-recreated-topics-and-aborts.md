@@ -16,7 +16,7 @@ That missed [a batch which arrives later](bug-edges-1-delayed-batch-in-recreated
 
 ## A deleted partition counts as committed if another one has a marker
 
-This is right. The writer asks for the commit only after all partitions have acknowledged their records, so a commit marker anywhere shows that the coordinator committed those of the deleted partition too. Either its marker was written, a consumer read the
+This was first taken to be right, but [it lost output](bug-backlog-2-open-transaction-in-deleted-topic.md). The writer asks for the commit only after all partitions have acknowledged their records, so a commit marker anywhere shows that the coordinator committed those of the deleted partition too. Either its marker was written, a consumer read the
 records and the topic was then deleted, or the deletion came first. The only trace of the difference was in the deleted log. Publishing again would repeat output in the first history.
 
 ## Kafka 4.0.0 raises the epoch twice at an abort
