@@ -10,6 +10,6 @@
 - Several records above it fail the attempt with the offset of the last. A replay mark makes the next attempt separate them.
 - The output of a source's record, and the merged output of a chained task, are checked too. They have no mark, so such a failure can repeat; the second names no record.
 
-**Test.** `TaskMemoryTest.namesRecordWhoseOutputExceedsMessageTogetherWithEarlierEffects`.
+**Test.** `TaskMemoryTest.namesRecordWhoseOutputExceedsMessageTogetherWithEarlierEffects` and `deadLettersRecordAboveOutputLimit`.
 
 **Cost.** Two comparisons per output record. Not measured.

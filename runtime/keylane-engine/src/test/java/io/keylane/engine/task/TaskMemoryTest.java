@@ -211,6 +211,17 @@ class TaskMemoryTest {
     }
 
     @Test
+    void deadLettersRecordAboveOutputLimit() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
+        scenario.sendEvent("key", 0, "emit 33 16000000");
+        scenario.sendEvent("key", 0, "read");
+
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("dead 0", "size 0");
+    }
+
+    @Test
     void deadLettersRecordAboveWriteLimit() {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, LARGE_HEAP_BYTES));
         scenario.sendEvent("key", 0, "put 1 1");
