@@ -7,7 +7,7 @@
 **Cause.** The absence of a node counted as the operator's verdict against it.
 
 **Fix.** A node that has seen two sources differ copies neither alone. The verdict is now that the faulty node starts on an empty directory: it copies the other replica, and the waiting node then finds two equal sources.
-That knowledge ends with the process. So the scrub also discards an unverified copy of one of two verified replicas that differ, and its node waits again.
+That knowledge [survives a restart](bug-disks-2-restart-forgets-dispute.md), but not a lost disk. So the scrub also discards an unverified copy of one of two verified replicas that differ, and its node waits again.
 
 **Failed attempt.** The second rule alone. If the correct node was away until its peers had trimmed their logs, it copied the faulty replica too, and all three agreed.
 

@@ -3,6 +3,7 @@ package io.keylane.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
@@ -11,6 +12,7 @@ import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.scrub.ReplicaDigest;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -193,19 +195,21 @@ final class ScrubTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a, b, false", "b, a, false", "a, b, true", "b, a, true"})
+    @CsvSource({"a, b, none", "b, a, none", "a, b, restart", "b, a, restart", "a, b, wipe", "b, a, wipe"})
     void keepsNoCopyOfFaultyReplicaAfterOutageOfCorrectOne(
-            String faultyName, String correctName, boolean restartsReceiver) {
+            String faultyName, String correctName, String receiverFault) {
         startJob(1 << 20);
         plantEntry(faultyName, "key", "value", false);
         cluster.replaceDisk("c", new SimulatedDisk());
         job.runEpochs(200);
         cluster.cutPower(correctName);
-        if (restartsReceiver) {
+        if (receiverFault.equals("restart")) {
             cluster.restartNode("c");
+        } else if (receiverFault.equals("wipe")) {
+            cluster.replaceDisk("c", new SimulatedDisk());
         }
         cluster.runFor(10_000);
-        assertThat(cluster.isHealthy("c")).isEqualTo(restartsReceiver);
+        assertThat(cluster.isHealthy("c")).isEqualTo(receiverFault.equals("wipe"));
         cluster.restartNode(correctName);
         cluster.runFor(10_000);
         assertThat(getReports()).flatMap(ScrubReport::divergentShards).contains("shard 0 of job 1");
@@ -214,6 +218,34 @@ final class ScrubTest {
 
         cluster.waitUntilHealthy();
         StorageCluster.REPLICAS.forEach(job::verifyNode);
+    }
+
+    /** Expected to fail: a replica that needs a snapshot has no entries at the checkpoint of the comparison, and so no vote. */
+    @Test
+    void failsToKeepCorrectReplicaThatReturnsBehindFaultyOneAndItsCopy() {
+        startJob(1 << 20);
+        plantEntry("a", "key", "value", false);
+        cluster.cutPower("c");
+        job.runEpochs(100);
+        cluster.cutPower("b");
+        cluster.restartNode("c");
+        job.runEpochs(100);
+        cluster.restartNode("b");
+        cluster.runFor(5000);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> job.verifyNode("b"))
+                .withMessageContaining("entries of shard 0 on b");
+    }
+
+    @Test
+    void letsNoUnverifiedCopyOutvoteAnotherUnverifiedReplica() {
+        var digests = List.of(
+                new ReplicaDigest("wrong", false),
+                new ReplicaDigest("wrong", true),
+                new ReplicaDigest("correct", true));
+
+        assertThat(ReplicaDigest.findMajority(digests)).isEmpty();
     }
 
     @Test

@@ -102,6 +102,7 @@ final class SnapshotClient {
     /** Called periodically, once the job has a placement. */
     void repairShards() {
         discardObsoleteImports();
+        job.clearObsoleteDisputes();
         resumeDeadlinesByPeer.values().removeIf(deadlineNanos -> context.getNanos() - deadlineNanos >= 0);
         snapshotRequests
                 .removeExpired()

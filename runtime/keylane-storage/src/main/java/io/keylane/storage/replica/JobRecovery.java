@@ -44,6 +44,7 @@ public final class JobRecovery {
             job.getShards().stream()
                     .filter(shard -> store.isDamaged(shard.getStoreShard()))
                     .forEach(job::markDamaged);
+            job.recoverDisputes();
         }
         return List.copyOf(jobs.values());
     }

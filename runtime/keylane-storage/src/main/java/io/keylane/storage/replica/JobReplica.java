@@ -12,6 +12,7 @@ import io.keylane.storage.log.SegmentLog;
 import io.keylane.storage.replica.ShardReplica.State;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.ShardPosition;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -45,7 +46,7 @@ public final class JobReplica {
     private final KnownProgress progress = new KnownProgress();
     private final List<ShardReplica> shards = new ArrayList<>();
     private final BitSet suspectedShards = new BitSet();
-    private final BitSet shardsWithoutMajority = new BitSet();
+    private final DisputeMarkers disputes;
     private final SegmentLog log;
     private final PinnedSnapshots pins;
     private final SegmentApplier applier;
@@ -60,6 +61,7 @@ public final class JobReplica {
         this.context = context;
         this.jobId = jobId;
         this.log = new SegmentLog(context, jobId, this::createState);
+        this.disputes = new DisputeMarkers(context, jobId);
         this.pins = new PinnedSnapshots(context, shards);
         this.applier = new SegmentApplier(context, log, pins, shards, this::markDamaged);
     }
@@ -232,15 +234,27 @@ public final class JobReplica {
 
     /** Notes that {@code shard} cannot be copied, because its other replicas differ. */
     public void markWithoutMajority(ShardReplica shard) {
-        shardsWithoutMajority.set(shard.getIndex());
+        disputes.setMarked(shard.getIndex(), true);
+    }
+
+    /** A crash can leave the marker of a shard that has been repaired or removed. */
+    public void clearObsoleteDisputes() {
+        listShardsWithoutMajority().stream()
+                .filter(shard -> !shard.isOwned() || isServing(shard))
+                .forEach(shard -> disputes.setMarked(shard.getIndex(), false));
+    }
+
+    void recoverDisputes() throws IOException {
+        disputes.readMarkers();
+        disputes.listShards().forEach(this::getOrCreateShard);
     }
 
     public boolean isWithoutMajority(ShardReplica shard) {
-        return shardsWithoutMajority.get(shard.getIndex());
+        return disputes.isMarked(shard.getIndex());
     }
 
     public List<ShardReplica> listShardsWithoutMajority() {
-        return shardsWithoutMajority.stream().mapToObj(shards::get).toList();
+        return disputes.listShards().mapToObj(shards::get).toList();
     }
 
     public List<ShardReplica> drainSuspectedShards() {
@@ -281,7 +295,7 @@ public final class JobReplica {
     /** The store holds the snapshot of {@link #beginImport} durably. */
     public void finishImport(ShardReplica shard) {
         shard.applied = shard.durable;
-        shardsWithoutMajority.clear(shard.getIndex());
+        disputes.setMarked(shard.getIndex(), false);
         shard.state = State.LIVE;
         shard.isLoggingSuspended = false;
         shard.catchUpTarget = progress.getHighestCommit();
@@ -352,7 +366,7 @@ public final class JobReplica {
     void deleteShards(List<ShardReplica> deletedShards) {
         for (ShardReplica shard : deletedShards) {
             invalidateEntries(shard, State.LIVE);
-            shardsWithoutMajority.clear(shard.getIndex());
+            disputes.setMarked(shard.getIndex(), false);
             discardSegments(shard.deferred);
             shard.incompleteSegment = null;
             discardSegments(shard.staged);

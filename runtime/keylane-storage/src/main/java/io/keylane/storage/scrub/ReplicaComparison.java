@@ -86,8 +86,8 @@ final class ReplicaComparison {
     }
 
     /**
-     * Returns the nodes whose digest is not that of the majority, which are all if there is none. If two verified replicas
-     * differ, it returns only an unverified copy of either: that would keep the error after the faulty node is replaced.
+     * Returns the nodes whose digest is not that of the majority, which are all if there is none. Without a majority,
+     * it returns only an unverified replica that equals a verified one: that would keep the error after the faulty node is replaced.
      */
     List<String> findDivergentNodes() {
         Optional<String> majority = ReplicaDigest.findMajority(digests.values());

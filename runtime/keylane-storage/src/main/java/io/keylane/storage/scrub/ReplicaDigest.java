@@ -18,7 +18,7 @@ public record ReplicaDigest(String value, boolean isUnverified) {
                 >= 2;
     }
 
-    /** Returns the value of most {@code digests}, unless it needs an unverified replica to outvote a verified one. */
+    /** Returns the value of most {@code digests}, unless it needs an unverified replica to outvote another. */
     public static Optional<String> findMajority(Collection<ReplicaDigest> digests) {
         return digests.stream()
                 .map(ReplicaDigest::value)
@@ -27,8 +27,8 @@ public record ReplicaDigest(String value, boolean isUnverified) {
                                         .filter(digest -> digest.value.equals(value))
                                         .count()
                         > digests.size())
-                .filter(value -> isConfirmed(value, digests)
-                        || digests.stream().allMatch(digest -> digest.isUnverified || digest.value.equals(value)))
+                .filter(value ->
+                        isConfirmed(value, digests) || digests.stream().allMatch(digest -> digest.value.equals(value)))
                 .findFirst();
     }
 }

@@ -20,7 +20,7 @@ final class SourceSelectionTest {
     private final List<String> requestedNodes = new ArrayList<>();
 
     @ParameterizedTest
-    @CsvSource({"xxx, abc", "yxx, bc", "xyx, ac", "xxy, ab", "-xx, bc", "--x, c", "xXY, ab", "---, ''"})
+    @CsvSource({"xxx, abc", "yxx, bc", "xyx, ac", "xxy, ab", "-xx, bc", "--x, c", "---, ''"})
     void selectsReplicasOfMajority(String digests, String expectedSources) throws IOException {
         SourceSelection selection = selectSources(digests);
 
@@ -30,7 +30,7 @@ final class SourceSelectionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"xyz", "xy-", "yYx"})
+    @ValueSource(strings = {"xyz", "xy-", "yYx", "xXY"})
     void refusesShardWithoutIndependentMajority(String digests) {
         assertThatIOException().isThrownBy(() -> selectSources(digests)).withMessageContaining("shard=7");
     }
