@@ -59,6 +59,11 @@ final class ReplicaWriter {
     private final TreeMap<Long, Transfer> transfersByEpoch = new TreeMap<>();
     private BitSet assignedShards = new BitSet();
     private long nextRequestId;
+
+    /** Doubles with each round of queries that gains nothing, so that they cannot overload a node that is already behind. */
+    private long queryDelayNanos;
+
+    private long lastQueryNanos;
     private final Timer latency;
 
     /** The one epoch whose acknowledgment is being timed, or 0. Its transfer may end earlier, with a quorum of other nodes. */
@@ -114,6 +119,9 @@ final class ReplicaWriter {
                 hasProgressed = true;
             }
         }
+        if (hasProgressed) {
+            queryDelayNanos = 0;
+        }
         sendQueuedSegments();
         // A node asks only for the next segment of a chain, so after a loss each acknowledgment prompts the next query.
         Transfer transfer = transfersByEpoch.get(epoch);
@@ -128,6 +136,7 @@ final class ReplicaWriter {
     void handleMissingSegments(SegmentsMissing response) {
         Transfer transfer = transfersByEpoch.get(response.checkpoint().epoch());
         if (transfer != null && response.requestId() > transfer.lastRequestId) {
+            queryDelayNanos = 0;
             for (int index = 0; index < response.shards().length; index++) {
                 int shard = response.shards()[index];
                 if (isAssigned(shard)) {
@@ -147,10 +156,21 @@ final class ReplicaWriter {
         if (getBacklogBytes() > 0 && !context.transport().isConnected(nodeName, TrafficClass.BULK)) {
             return;
         }
+        long nowNanos = context.loop().getNanos();
+        if (queryDelayNanos > 0 && nowNanos - lastQueryNanos < queryDelayNanos) {
+            return;
+        }
+        long oldRequestId = nextRequestId;
         for (Transfer transfer : transfersByEpoch.values()) {
             if (transfer.epoch.stagedNanos() - maxStagedNanos <= 0) {
                 sendQuery(transfer);
             }
+        }
+        if (nextRequestId != oldRequestId) {
+            lastQueryNanos = nowNanos;
+            queryDelayNanos = Math.min(
+                    context.settings().maxRetryDelayNanos(),
+                    Math.max(context.settings().retryTimeoutNanos() / 2, 2 * queryDelayNanos));
         }
     }
 

@@ -142,6 +142,18 @@ class EpochStagerTest {
     }
 
     @Test
+    void queriesSilentNodeAtMostOncePerMaxRetryDelay() {
+        setStatus(Status.UNAVAILABLE, 1, 2);
+        stageEpoch(11, 100);
+        fixture.cluster.runFor(SETTLE_TIME);
+        fixture.nodes.get(1).requests.clear();
+
+        fixture.cluster.runFor(Duration.ofNanos(10 * ClientSettings.DEFAULT.maxRetryDelayNanos()));
+
+        assertThat(fixture.nodes.get(1).requests).hasSizeBetween(8, 10);
+    }
+
+    @Test
     void sendsNothingTwiceToSlowOrPausedNodes() {
         fixture.nodes.get(1).latency = random -> 3000 * FakeStorageNode.MILLISECOND;
         fixture.nodes.get(2).node.setPaused(true);

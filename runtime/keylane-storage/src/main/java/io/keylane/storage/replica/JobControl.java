@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the coordinator's placements and directives for one job, and reports. Thread ownership: the main loop. */
@@ -143,7 +144,29 @@ public final class JobControl {
         long epoch = job.getProgress().getHighestCommit().epoch();
         CheckpointId older =
                 findCommitOlderThan(2 * context.getSettings().repair().delayNanos());
-        return new CommitRate(job.getJobId(), epoch, older.equals(CheckpointId.INITIAL) ? 0 : epoch - older.epoch());
+        if (older.equals(CheckpointId.INITIAL)) {
+            return new CommitRate(job.getJobId(), epoch, 0);
+        }
+        long[] epochs = LongStream.concat(
+                        LongStream.of(epoch),
+                        commitSamples.stream()
+                                .filter(sample -> !older.isAfter(sample.commit))
+                                .mapToLong(sample -> sample.commit.epoch()))
+                .distinct()
+                .toArray();
+        return new CommitRate(job.getJobId(), epoch, estimateEpochCount(epochs));
+    }
+
+    /**
+     * Counts each step between the descending {@code epochs} as their median, and a single step as one epoch. After a
+     * restart or a pause, one step spans the whole outage, and a comparison that far ahead would delay a repair as long.
+     */
+    static long estimateEpochCount(long[] epochs) {
+        long[] steps = IntStream.range(1, epochs.length)
+                .mapToLong(index -> epochs[index - 1] - epochs[index])
+                .sorted()
+                .toArray();
+        return steps.length <= 1 ? steps.length : steps.length * steps[(steps.length - 1) / 2];
     }
 
     /** Returns the directive with the highest completed checkpoint. */
