@@ -2,14 +2,19 @@ package io.keylane.storage;
 
 import static io.keylane.protocol.CheckpointId.INITIAL;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
 import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.SegmentBlock;
+import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.OutboxResponse;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.SegmentsMissing;
+import io.keylane.protocol.message.StorageMessage.StageRequest;
+import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +47,27 @@ final class SegmentPartTest {
         sendParts("a", FIRST, 2, PART_COUNT);
         assertThat(probe.getAcknowledgedShards("a", FIRST).get(0)).isTrue();
         verifyEntries(FIRST);
+    }
+
+    @Test
+    void holdsPartsThatArriveDuringFullBacklog() {
+        var staging = new StorageSettings.Staging(0, 1 << 20, 1, SECONDS.toNanos(10));
+        var smallCluster = new StorageCluster(1, StorageCluster.SMALL_SETTINGS.withStaging(staging));
+        smallCluster.addJob(1, 1);
+        var smallProbe = new StorageProbe(smallCluster, 1);
+
+        // All parts arrive in one action, so no fsync separates them.
+        smallCluster.simulation.findRunningNode("a").getMainLoop().execute(() -> {
+            for (int index = 0; index < PART_COUNT; index++) {
+                var part = new Segment(0, new byte[0], new byte[100], index, index + 1 < PART_COUNT);
+                var request = new StageRequest(
+                        new Client(1, 1, 0), index, FIRST, INITIAL, 0, List.of(SegmentBlock.wrapSegment(part)));
+                smallCluster.nodes.get("a").handleMessage("worker-1", request);
+            }
+        });
+        smallCluster.runFor(100);
+
+        assertThat(smallProbe.getAcknowledgedShards("a", FIRST).get(0)).isTrue();
     }
 
     @Test

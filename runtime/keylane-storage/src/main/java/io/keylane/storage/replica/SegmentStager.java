@@ -29,8 +29,8 @@ import java.util.TreeMap;
 /**
  * Handles the stage requests of one job. A segment is acknowledged once it and all its ancestors are durable. An
  * orphan, whose parent is missing, waits in bounded memory until the parent arrives from the worker or from a peer. A
- * request that finds the backlog full waits in the same buffer. A part of a large segment never waits: it is dropped, and
- * its worker continues from it after a query.
+ * request that finds the backlog full waits in the same buffer. A part of a large segment waits only for the backlog,
+ * and only within the budget. Otherwise it is dropped, and its worker continues from it after a query.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -244,7 +244,10 @@ public final class SegmentStager {
 
     /** Evicts the oldest epochs first: peers have those, and the newest ones join the chain to the live stream. */
     private void holdOrphan(PendingRequest orphan) {
-        if (new LogRecord.Segments(orphan.batch).findPart() != null) {
+        if (new LogRecord.Segments(orphan.batch).findPart() != null
+                && !(continuesChain(orphan)
+                        && orphanBytes + orphan.getWeightBytes()
+                                <= context.getSettings().staging().orphanBytes())) {
             sendResponse(orphan, Status.UNAVAILABLE, new int[0]);
             return;
         }
