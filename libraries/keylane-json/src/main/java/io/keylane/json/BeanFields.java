@@ -15,9 +15,11 @@ import com.fasterxml.jackson.databind.deser.CreatorProperty;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayBuilderDeserializer;
 import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -69,7 +71,9 @@ record BeanFields(
         for (SettableBeanProperty property : properties) {
             if (!(property instanceof CreatorProperty)
                     && (context.getActiveView() == null || property.visibleInView(context.getActiveView()))
-                    && (property.isRequired() || isMandatoryPrimitive(property, description, config))) {
+                    && (property.isRequired()
+                            || (isMandatoryPrimitive(property, description, config)
+                                    && !isSetByConstructor(property, deserializer)))) {
                 mandatory.add(property);
             }
         }
@@ -104,6 +108,13 @@ record BeanFields(
                                 || typeInfo.include() == JsonTypeInfo.As.EXISTING_PROPERTY)
                 ? JsonShape.getTypeProperty(typeInfo)
                 : null;
+    }
+
+    /** Jackson can overwrite a final field, but a constructor with parameters has given it its value. */
+    private static boolean isSetByConstructor(SettableBeanProperty property, BeanDeserializerBase deserializer) {
+        return deserializer.getValueInstantiator().canCreateFromObjectWith()
+                && property.getMember() instanceof AnnotatedField field
+                && Modifier.isFinal(field.getModifiers());
     }
 
     /** A class must read what it writes, so a property that its own JSON may lack is optional. */

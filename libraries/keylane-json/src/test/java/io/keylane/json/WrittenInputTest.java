@@ -258,7 +258,19 @@ class WrittenInputTest {
         }
     }
 
+    static final class Transfer {
+        public final long amount;
+        public final boolean refund;
+
+        @JsonCreator
+        Transfer(@JsonProperty("amount") long amount) {
+            this.amount = amount;
+            refund = amount < 0;
+        }
+    }
+
     record Input(
+            Transfer transfer,
             Basket basket,
             Visit visit,
             Shop shop,
@@ -305,6 +317,7 @@ class WrittenInputTest {
             "order":{"cents":2,"fee_amount":3,"other":1}      | "fee_amount":3
             "cart":{"items":["book"]}                         | "itemCount":1
             "basket":{"items":[5,-5]}                         | "total":0
+            "transfer":{"amount":-5}                          | "refund":true
             "cart":{"items":[]}                               | "itemCount":0
             "merchant":{"categoryText":"5411","side":"B"}     | "category":5411
             "merchant":{"categoryText":"0","side":"B"}        | "category":0
