@@ -25,7 +25,7 @@ A model's review of the fix found that a refused `clear`, which ends its scan ea
 
 **What remains.** The large records of a partition are unknown until one has run. If cheap records precede the burst of each partition, each can cost [its own rollback](bug-known-16-rollback-of-a-burst.md):
 four partitions took three and four restarts in two runs. If one source record causes several such effects that exceed the quarter together, each attempt fails with its offset.
-A checkpoint's output is still one array.
+A checkpoint's output is still one array. `LargeRecordScenarioTest.failsToRollBackOnceForBurstsOfSeveralPartitions` is the expected failure.
 
 **Test.** `TaskMemoryTest.separatesFirstLargeRecordsOfDifferentTasks`, the former expected failure, and `LargeRecordScenarioTest` with two workers, which fails without the reservation, the token or the offsets.
 `LargeSegmentTest` bounds the chunks of a segment; the chunks of the write set and the emptied caches have no test that fails without them. With the token forced on in each attempt, 60 random runs kept all promises.

@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
@@ -46,6 +47,23 @@ class LargeRecordScenarioTest {
         commitInput(Duration.ofSeconds(1));
 
         assertThat(getAttempt()).isEqualTo(oldAttempt + 1);
+    }
+
+    /** Expected to fail: a rollback marks only the large records that have run, and other partitions reach theirs later. */
+    @Test
+    void failsToRollBackOnceForBurstsOfSeveralPartitions() {
+        int partitionCount = 4;
+        startCluster(partitionCount);
+        int oldAttempt = getAttempt();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            appendRecords(partition, 3000 + 20_000 * partition, "");
+            appendRecords(partition, BURST_COUNT, "write");
+        }
+
+        commitInput(Duration.ofSeconds(120));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(getAttempt()).isLessThanOrEqualTo(oldAttempt + 1));
     }
 
     @Test
