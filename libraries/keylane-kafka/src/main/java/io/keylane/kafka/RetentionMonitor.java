@@ -17,7 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells which records of a topic may expire while a {@link BacklogScanner} reads the rest: those in the last quarter of their retention.
+ * Tells which records of a topic may expire while a {@link BacklogScanner} reads the rest: those in the last quarter of their retention,
+ * but at most its last hour. They are merged without that scan, so nothing counts without evidence.
  *
  * <p>Thread ownership: the task's thread. Each lookup has a thread of its own, and there is one at a time.
  */
@@ -25,6 +26,7 @@ final class RetentionMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(RetentionMonitor.class);
     private static final long LOOKUP_INTERVAL_MILLIS = 500;
     private static final int MARGIN_DIVISOR = 4;
+    private static final long MAX_MARGIN_MILLIS = 3_600_000;
 
     private final Fetcher.Topic topic;
     private final List<TopicPartition> partitions;
@@ -70,16 +72,17 @@ final class RetentionMonitor {
         }
     }
 
-    /** Sets {@code minSafeTimestamp}, and returns the offsets. Under a limit of size or an unknown one, they count once a log is trimmed. */
+    /** Sets {@code minSafeTimestamp}, and returns the offsets. Under a limit of size, they count once a log is trimmed. */
     private long[] lookUpLimits(RetryLoop retries) {
         Map<String, String> config = readConfig(retries);
         boolean isDeleting = config.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
                 .contains(TopicConfig.CLEANUP_POLICY_DELETE);
         long retentionMillis = Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"));
         minSafeTimestamp = isDeleting && retentionMillis >= 0
-                ? System.currentTimeMillis() - (retentionMillis - retentionMillis / MARGIN_DIVISOR)
+                ? System.currentTimeMillis()
+                        - (retentionMillis - Math.min(MAX_MARGIN_MILLIS, retentionMillis / MARGIN_DIVISOR))
                 : Long.MIN_VALUE;
-        if (!isDeleting || Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "0")) < 0) {
+        if (!isDeleting || Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")) < 0) {
             return new long[partitions.size()];
         }
         var startOffsets = OffsetQuery.listLowerBounds(retries, partitions, OffsetQuery.Target.LOG_START);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
@@ -318,6 +319,24 @@ class AddedPartitionTest extends BrokerFixture {
 
             assertKeyOrder(reader);
         }
+    }
+
+    @Test
+    void findsOnlyLastHourOfLongRetention() throws Exception {
+        createEmptyTopic(1);
+        broker.changeConfig(
+                new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                "retention.ms",
+                Long.toString(TimeUnit.DAYS.toMillis(7)));
+        var monitor = new RetentionMonitor(new Fetcher.Topic(cluster.getProperties(), topic, ""), 1, () -> {});
+
+        while (!monitor.isExpiring(createRecord(0, TimeUnit.DAYS.toMillis(7) - TimeUnit.MINUTES.toMillis(50)))) {
+            monitor.requestLookup();
+            Thread.sleep(10);
+        }
+
+        assertThat(monitor.isExpiring(createRecord(0, TimeUnit.DAYS.toMillis(6))))
+                .isFalse();
     }
 
     /** The partition has the offsets 40 to 119. {@code ageMillis} and {@code offset} are those of the last expiring record. */

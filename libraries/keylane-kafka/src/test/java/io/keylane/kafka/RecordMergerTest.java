@@ -284,6 +284,23 @@ class RecordMergerTest {
         assertKeyOrder();
     }
 
+    /** Expected to fail: without the scan, the older records of the other partitions could lose their order too. */
+    @Test
+    void pollsWithoutScanIfOnlyPartitionWithLaterRecordsIsExpiring() {
+        merger.setExpiryCheck(record -> record.partition() == 1);
+        appendRecord(0, "quiet", 0);
+        IntStream.range(1, 3000).forEach(index -> appendRecord(1, "card-" + index % 7, index));
+        takeSample();
+        takeSample();
+
+        IntStream.range(0, PARTITION_COUNT).forEach(this::addRecords);
+        pollRecords();
+
+        assertThat(merger.getScanRequest()).isNotNull();
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(polled).isNotEmpty());
+    }
+
     @Test
     void scansForExpiringKeyBehindShortRunOfFutureRecords() {
         merger.setExpiryCheck(record -> true);
