@@ -55,6 +55,9 @@ final class WriteSet {
     /** The result of {@link #getStateBytes} after overwritten entries were last removed. */
     private int deduplicatedBytes;
 
+    /** The same, for the removals that precede a reservation. They do not postpone the check of the limits. */
+    private int reservedStateBytes;
+
     private int entryCount;
 
     /** Whether the collection cache also keeps a copy of an entry. */
@@ -86,7 +89,7 @@ final class WriteSet {
 
     /** Like {@link #checkSize}, but allows a quarter more after a check, so that frequent calls take linear time. */
     void checkGrowth(EffectBudget budget) {
-        if (getStateBytes() > deduplicatedBytes + deduplicatedBytes / 4) {
+        if (hasGrownSince(deduplicatedBytes)) {
             checkSize(budget);
         }
     }
@@ -97,11 +100,8 @@ final class WriteSet {
         long maxCount = budget.getMaxWriteCount(hasTrackedEntry || cellsByKey != null);
         if (getStateBytes() > Math.min(maxBytes, Segment.MAX_ENTRIES_BYTES)
                 || entryCount + timerChanges.size() > maxCount) {
-            entryCount -= EntryDeduplicator.removeOverwrittenEntries(entryChunks, entryCount);
-            compactChunks();
+            removeOverwrittenEntries();
             deduplicatedBytes = getStateBytes();
-            indexedChunkIndex = 0;
-            indexedBytes = 0;
             SizeLimits.checkWriteSize(getStateBytes(), storedDeleteBytes, maxBytes);
             SizeLimits.checkWriteCount(entryCount + timerChanges.size(), maxCount);
         }
@@ -109,9 +109,12 @@ final class WriteSet {
 
     /** Returns false if the effects may not grow further, and from then on even if they shrink. A shadow may never have large ones. */
     boolean tryReserveMemory(LargeRecordBudget budget, Invocation invocation) {
-        long effectBytes = (long) getStateBytes()
-                + output.getSize()
-                + EffectBudget.computeOverheadBytes((long) entryCount + timerChanges.size(), hasTrackedEntry);
+        if (entryCount > 1 && budget.needsReservation(computeEffectBytes()) && hasGrownSince(reservedStateBytes)) {
+            // A reservation lasts until the checkpoint, and overwritten entries do not.
+            removeOverwrittenEntries();
+            reservedStateBytes = getStateBytes();
+        }
+        long effectBytes = computeEffectBytes();
         if (reservation == null && !budget.needsReservation(effectBytes)) {
             return true;
         } else if (reservation == null) {
@@ -199,6 +202,7 @@ final class WriteSet {
         storedDeletes.clear();
         storedDeleteBytes = 0;
         deduplicatedBytes = 0;
+        reservedStateBytes = 0;
         if (cellsByKey != null) {
             cellsByKey = null;
             indexedChunkIndex = 0;
@@ -210,6 +214,23 @@ final class WriteSet {
     /** Returns at least the bytes that the invocation adds to its segment. */
     int getStateBytes() {
         return fullChunkBytes + lastChunk.getSize() + timerBytes + storedDeleteBytes;
+    }
+
+    private long computeEffectBytes() {
+        return (long) getStateBytes()
+                + output.getSize()
+                + EffectBudget.computeOverheadBytes((long) entryCount + timerChanges.size(), hasTrackedEntry);
+    }
+
+    private boolean hasGrownSince(int formerBytes) {
+        return getStateBytes() > formerBytes + formerBytes / 4;
+    }
+
+    private void removeOverwrittenEntries() {
+        entryCount -= EntryDeduplicator.removeOverwrittenEntries(entryChunks, entryCount);
+        compactChunks();
+        indexedChunkIndex = 0;
+        indexedBytes = 0;
     }
 
     private void startChunk() {

@@ -347,6 +347,17 @@ class TaskMemoryTest {
     }
 
     @Test
+    void reservesNoMemoryForOverwrittenEntries() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, 192L * MEBIBYTE));
+        scenario.sendEvent("first", 0, "overwrite 20");
+        scenario.sendEvent("second", 0, "overwrite 20");
+
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).hasSize(2);
+    }
+
+    @Test
     void namesRecordWhosePagesExceedHeapTogether() {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
         IntStream.range(0, 3).forEach(index -> scenario.sendEvent("key", 0, "put 100 1000 " + 100 * index));
