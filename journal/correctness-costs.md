@@ -27,3 +27,13 @@ The same comparison with `aed87117`, after the remaining fixes, on another machi
 | Storage nodes | 99,419 / 112,765 / 100,767 | 88,652 / 87,847 / 89,114 | -12% |
 
 The p99 was 187, 179 and 178 ms, against 184, 185 and 176 ms. The ranges of efficiency no longer overlap. The workers' loss has not been attributed to a fix.
+
+Again with `1e37dc52`, whose commits wait for a backup's sync and whose segments have checksums. All six runs passed verification.
+
+| Events per CPU-second | `fe25251d` | `1e37dc52` | Medians |
+|---|---|---|---|
+| All nodes | 40,412 / 39,346 / 39,104 | 33,978 / 36,204 / 38,313 | -8% |
+| Workers | 74,251 / 69,158 / 68,097 | 61,897 / 65,595 / 69,254 | -5% |
+| Storage nodes | 99,502 / 103,524 / 103,080 | 84,169 / 89,947 / 94,738 | -13% |
+
+The p99 was 200, 177 and 180 ms, against 185, 191 and 187 ms. The three runs of `1e37dc52` span 12%, so they show no difference from `aed87117`.
