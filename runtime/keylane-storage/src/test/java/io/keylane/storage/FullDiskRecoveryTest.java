@@ -55,6 +55,28 @@ final class FullDiskRecoveryTest {
         StorageCluster.REPLICAS.forEach(job::verifyNode);
     }
 
+    @Test
+    void leavesSpaceToFlushLongAfterStoreFailure() {
+        StorageCluster cluster = new StorageCluster(4, SETTINGS);
+        ModelJob job = new ModelJob(cluster, 1, 4);
+        job.runEpochs(5);
+        SimulatedDisk disk = cluster.disks.get("a");
+        disk.setStoreFailing(true);
+        cluster.runFor(1100);
+        disk.setStoreFailing(false);
+        cluster.runFor(20_000);
+        cluster.cutPower("c");
+        disk.getStore().setFlushSuspended(true);
+        long capacityBytes = measureLogBytes(disk) + (200 << 10);
+        disk.setCapacityBytes(capacityBytes);
+
+        do {
+            job.stageEpoch();
+        } while (job.tryCommit(Duration.ofSeconds(2)));
+
+        assertThat(disk.getFreeBytes()).isGreaterThan(capacityBytes / 4);
+    }
+
     private static List<SimulatedDisk> runWithoutFlushes(StorageCluster cluster, ModelJob job) {
         List<SimulatedDisk> disks =
                 StorageCluster.REPLICAS.stream().map(cluster.disks::get).toList();

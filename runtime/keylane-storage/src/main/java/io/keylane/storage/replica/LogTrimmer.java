@@ -63,6 +63,12 @@ public final class LogTrimmer {
     /** A flush that does not fit frees its space again, so the disk never appears full by its free space. */
     private boolean lacksFlushSpace;
 
+    /** The opening, or the last time at which {@code lacksFlushSpace} was true. */
+    private long lastShortageNanos;
+
+    /** Whether the space has sufficed for a while since the store's failure, so that a new shortage awaits a flush as usual. */
+    private boolean hasRegainedSpace;
+
     public LogTrimmer(StorageContext context, JobReplica job) {
         this.context = context;
         this.job = job;
@@ -70,6 +76,7 @@ public final class LogTrimmer {
         this.settings = context.getSettings().log();
         this.nextPollNanos = context.getNanos();
         this.lastSpaceNanos = context.getNanos();
+        this.lastShortageNanos = context.getNanos();
     }
 
     /** Starts to delete all current files. */
@@ -128,7 +135,7 @@ public final class LogTrimmer {
             freeBytes = byteCount;
             measuredLogBytes = logBytes;
             freeWeightBytes = (long) ((double) byteCount * (getWeightBytes() + 1.0) / (log.getDiskBytes() + 1.0));
-            lacksFlushSpace = context.followsStoreFailure() && !hasSpaceForRepair();
+            updateFlushSpace();
             // Only whole files can be deleted, and only if another one follows.
             List<LogFile> files = log.getFiles();
             if (log.getFailure().isEmpty()
@@ -140,6 +147,15 @@ public final class LogTrimmer {
             }
             context.schedule(context.getSettings().repair().lagNanos(), () -> isMeasuringDisk = false);
         });
+    }
+
+    private void updateFlushSpace() {
+        lacksFlushSpace = context.followsStoreFailure() && !hasRegainedSpace && !hasSpaceForRepair();
+        if (lacksFlushSpace) {
+            lastShortageNanos = context.getNanos();
+        }
+        hasRegainedSpace |= context.getNanos() - lastShortageNanos
+                >= FULL_DISK_DELAY_FACTOR * context.getSettings().repair().lagNanos();
     }
 
     /**
