@@ -15,3 +15,7 @@ The pause therefore applies to each segment that is known to be committed. Segme
 **Not done.** A disk that is full already, with segments that cannot be applied without a flush, still needs space from the operator. Deleting them would have replaced whole shards after each replay on a full disk.
 
 **Test.** `LogSpaceTest.catchesUpOnlyAsFastAsFlushesFreeDiskSpace`. **Cost.** On a nearly full disk, a catch-up runs at the speed of the flushes. Not measured.
+
+**Open again, intermittently.** At `e80de5d1`, the script failed once on busy cores: after 45 s and three openings of its store, the node had 77 MiB of log, 36 MiB of store and 85 MiB free, and was not current.
+It had passed at `0086a871`, and passed twice at `af326db2`, which does not show that it is fixed. The cause is unknown, and so is whether the node would have recovered later.
+Such a log is above two thirds of the free space, where a node that has had a store failure [counts its disk as full](bug-segments-1-stall-after-full-disks.md); that rule is the first suspect. There is no deterministic test.
