@@ -60,7 +60,7 @@ class LargeRecordScenarioTest {
             appendRecords(partition, BURST_COUNT, "write");
         }
 
-        commitInput(Duration.ofSeconds(120));
+        commitInput(Duration.ofMinutes(2));
 
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(getAttempt()).isLessThanOrEqualTo(oldAttempt + 1));
