@@ -13,7 +13,12 @@ If the third kept its own runs, it differed but counted as unverified, and the s
 
 ## Open: the first form
 
-The returning node has entries of an old checkpoint, and the others have neither that state nor the segments since. Its observations are therefore the same whether the source is faulty or not.
-If it refused the copy, two successive outages would leave a shard with two replicas for good, because only three equal ones verify a copy. A fix must keep the old state or the log on the source for the whole outage, which is unbounded space. None was tried.
+The error spreads at the first copy, when the faulty replica is the only one in service. Three ways to prevent that were examined.
+
+- **Copy no single source (tried, failed).** `SourceVerification` returned `NO_MAJORITY` instead of `UNVERIFIED`. The expected failure then ends without a quorum instead of with wrong entries,
+  but so does the same sequence without any flipped bit: 13 other tests of repair and the scrub failed, among them `RepairTest.ignoresThrottleWithoutQuorum`. If the absent node never returns, the job never resumes, although one complete replica exists. That is worse than the bug.
+- **Keep the log until the absent node returns (not built).** The space grows with the outage, which is the cause of storage-1.
+- **Record the copy's digest, and compare the returning node's old entries with it (not built).** This only detects. The job has read the faulty replica for the whole second outage, and the segments that would bring the correct replica up to date are gone, so no node can produce the correct current entries.
+  It also needs the returning node to be at exactly the copy's checkpoint, which it has passed if it logged a segment just before its crash.
 
 `ScrubTest.failsToKeepCorrectReplicaThatReturnsBehindFaultyOneAndItsCopy` is the expected failure.
