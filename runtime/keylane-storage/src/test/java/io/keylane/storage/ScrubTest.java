@@ -156,6 +156,8 @@ final class ScrubTest {
         assertThat(cluster.reports.get("c").jobs().get(0).laggingShards()).containsExactly(0);
         assertThat(getReports()).flatMap(ScrubReport::divergentShards).containsExactly("shard 0 of job 1");
 
+        assertThat(cluster.disks.get("c").listFiles()).contains("job-1-shard-0.dispute");
+
         cluster.cutPower(divergentName);
         job.stageEpoch();
         assertThat(job.tryCommit(Duration.ofSeconds(20))).isFalse();
@@ -164,6 +166,24 @@ final class ScrubTest {
         cluster.waitUntilHealthy();
         StorageCluster.REPLICAS.forEach(job::verifyNode);
         assertThat(getReports()).flatMap(ScrubReport::divergentShards).isEmpty();
+        assertThat(cluster.disks.get("c").listFiles()).noneMatch(name -> name.endsWith(".dispute"));
+    }
+
+    @Test
+    void acceptsSingleSourceAfterOperatorHasDeletedDisputeMarker() {
+        startJob(1 << 20);
+        plantEntry("a", "key", "value", false);
+        cluster.replaceDisk("c", new SimulatedDisk());
+        job.runEpochs(200);
+        cluster.cutPower("a");
+        cluster.cutPower("c");
+
+        cluster.disks.get("c").deleteFile("job-1-shard-0.dispute");
+        cluster.disks.get("c").syncDirectory();
+        cluster.restartNode("c");
+
+        cluster.waitUntil(() -> cluster.isHealthy("c"));
+        job.verifyNode("c");
     }
 
     @ParameterizedTest

@@ -20,7 +20,18 @@ final class SourceSelectionTest {
     private final List<String> requestedNodes = new ArrayList<>();
 
     @ParameterizedTest
-    @CsvSource({"xxx, abc", "yxx, bc", "xyx, ac", "xxy, ab", "-xx, bc", "--x, c", "---, ''"})
+    @CsvSource({
+        "xxx, abc",
+        "yxx, bc",
+        "xyx, ac",
+        "xxy, ab",
+        "-xx, bc",
+        "--x, c",
+        "--X, c",
+        "xX-, ab",
+        "Yxx, bc",
+        "---, ''"
+    })
     void selectsReplicasOfMajority(String digests, String expectedSources) throws IOException {
         SourceSelection selection = selectSources(digests);
 
