@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -116,27 +117,63 @@ class RecreatedOutputTest {
     @CsvSource({"END_TXN, 0", "PRODUCE, 1"})
     void repeatsOpenTransactionUnlessNewTopicHasItsRecords(ApiKeys heldApiKey, int expectedProgress) throws Exception {
         broker.createTopic(topic, Map.of());
-        KafkaCluster cluster = openConnectors(Map.of());
-        String formerId = getTopicIdText();
-        try (StreamWriter former = openStream()) {
-            former.startAttempt(new byte[1]);
-            var interception = broker.getProxy().holdNextRequest(heldApiKey);
-            var publication = CompletableFuture.runAsync(() -> publishValues(former, 0, "a"));
-            RequestProxy.HeldRequest request = interception.get();
-            broker.recreateTopic(cluster, topic, 1);
-            // It waits for the new partition, which then gets the marker.
-            assertThat(getTopicIdText()).isNotEqualTo(formerId);
-            if (heldApiKey == ApiKeys.PRODUCE) {
-                replaceTopicId(request.frame(), formerId);
-                commitRequest(request);
-            }
-            request.client().close();
-            assertThatThrownBy(publication::get).hasCauseInstanceOf(KafkaException.class);
-        }
+        recreateTopicDuringRequest(openConnectors(Map.of()), heldApiKey, "a");
         try (StreamWriter takeover = openStream()) {
             takeover.setReplayCheck(progress -> true);
 
             assertThat(takeover.readProgress()).containsExactly(expectedProgress);
+        }
+    }
+
+    /** The topic is recreated during a check of its id, which gets no answer. The first check precedes the commit. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 1"})
+    void endsAttemptIfTopicIsRecreatedBeforeLeaderConfirmsItsId(int checkNumber, int expectedProgress)
+            throws Exception {
+        broker.createTopic(topic, Map.of());
+        KafkaCluster cluster = openConnectors(Map.of());
+        try (StreamWriter former = openStream()) {
+            former.startAttempt(new byte[1]);
+            var checkCount = new AtomicInteger();
+            // The periodic metadata requests also name the progress topic.
+            var interception = broker.getProxy()
+                    .holdNextRequest(
+                            ApiKeys.METADATA,
+                            text -> text.contains(topic)
+                                    && !text.contains(topic + "-progress")
+                                    && checkCount.incrementAndGet() == checkNumber);
+            var publication = CompletableFuture.runAsync(() -> publishValues(former, 0, "a"));
+            RequestProxy.HeldRequest check = interception.get();
+            broker.recreateTopic(cluster, topic, 1);
+            check.client().close();
+
+            assertThatThrownBy(publication::get).hasMessageContaining("deleted or recreated");
+        }
+        try (StreamWriter takeover = openStream()) {
+            takeover.setReplayCheck(progress -> false);
+
+            assertThat(takeover.readProgress()).containsExactly(expectedProgress);
+        }
+    }
+
+    /** The new topic gets the first of two batches, and the commit. */
+    @Test
+    void stopsUntilTopicWithPartOfTransactionIsRecreated() throws Exception {
+        broker.createTopic(topic, Map.of());
+        KafkaCluster cluster = openConnectors(Map.of("batch.size", "100"));
+        recreateTopicDuringRequest(cluster, ApiKeys.PRODUCE, "a".repeat(200), "b".repeat(200));
+        try (StreamWriter second = openStream()) {
+            second.setReplayCheck(progress -> true);
+
+            assertThatThrownBy(second::readProgress)
+                    .isInstanceOf(ConnectorException.class)
+                    .hasMessageContaining("have 1 of its 2 records");
+        }
+        broker.recreateTopic(cluster, topic, 1);
+        try (StreamWriter third = openStream()) {
+            third.setReplayCheck(progress -> true);
+
+            assertThat(third.readProgress()).containsExactly(0);
         }
     }
 
@@ -195,6 +232,27 @@ class RecreatedOutputTest {
         broker.recreateTopic(cluster, topic, 1);
         replaceTopicId(frame, formerId);
         return interception.get();
+    }
+
+    /** A held batch is committed in the new topic, as on Kafka 4.0. */
+    private void recreateTopicDuringRequest(KafkaCluster cluster, ApiKeys heldApiKey, String... values)
+            throws Exception {
+        String formerId = getTopicIdText();
+        try (StreamWriter former = openStream()) {
+            former.startAttempt(new byte[1]);
+            var interception = broker.getProxy().holdNextRequest(heldApiKey);
+            var publication = CompletableFuture.runAsync(() -> publishValues(former, 0, values));
+            RequestProxy.HeldRequest request = interception.get();
+            broker.recreateTopic(cluster, topic, 1);
+            // It waits for the new partition, which then gets the marker.
+            assertThat(getTopicIdText()).isNotEqualTo(formerId);
+            if (heldApiKey == ApiKeys.PRODUCE) {
+                replaceTopicId(request.frame(), formerId);
+                commitRequest(request);
+            }
+            request.client().close();
+            assertThatThrownBy(publication::get).hasCauseInstanceOf(KafkaException.class);
+        }
     }
 
     private KafkaCluster openConnectors(Map<String, String> properties) {

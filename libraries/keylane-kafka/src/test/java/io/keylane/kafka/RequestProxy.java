@@ -6,9 +6,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Forwards Kafka connections to a loopback port, and can hold back one request. */
@@ -19,7 +21,7 @@ final class RequestProxy implements AutoCloseable {
     private final AtomicInteger discardedCount = new AtomicInteger();
     private final int brokerPort;
     private volatile boolean isReachable = true;
-    private volatile ApiKeys heldApiKey = ApiKeys.END_TXN;
+    private volatile Predicate<byte[]> isHeldFrame = frame -> false;
 
     /** A request that has not reached the broker. Its client still waits for the response. */
     record HeldRequest(byte[] frame, Socket client, int brokerPort) {
@@ -65,7 +67,13 @@ final class RequestProxy implements AutoCloseable {
     }
 
     CompletableFuture<HeldRequest> holdNextRequest(ApiKeys apiKey) {
-        heldApiKey = apiKey;
+        return holdNextRequest(apiKey, text -> true);
+    }
+
+    /** {@code matchesText} receives one character for each byte of a request. */
+    CompletableFuture<HeldRequest> holdNextRequest(ApiKeys apiKey, Predicate<String> matchesText) {
+        isHeldFrame = frame -> ByteBuffer.wrap(frame).getShort(Integer.BYTES) == apiKey.id
+                && matchesText.test(new String(frame, StandardCharsets.ISO_8859_1));
         CompletableFuture<HeldRequest> future = new CompletableFuture<>();
         interception.set(future);
         return future;
@@ -81,8 +89,7 @@ final class RequestProxy implements AutoCloseable {
             });
             for (byte[] frame = readFrame(client); isReachable; frame = readFrame(client)) {
                 requestCount.incrementAndGet();
-                boolean isHeld = ByteBuffer.wrap(frame).getShort(Integer.BYTES) == heldApiKey.id;
-                CompletableFuture<HeldRequest> future = isHeld ? interception.getAndSet(null) : null;
+                CompletableFuture<HeldRequest> future = isHeldFrame.test(frame) ? interception.getAndSet(null) : null;
                 if (future == null) {
                     broker.getOutputStream().write(frame);
                 } else {

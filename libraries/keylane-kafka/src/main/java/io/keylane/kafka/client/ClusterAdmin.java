@@ -7,12 +7,16 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -109,8 +113,24 @@ public final class ClusterAdmin {
         requireTopicId(name, topicId, client.getView().responsiveBrokers());
     }
 
-    /** Asks only {@code nodes}. */
-    public void requireTopicId(String name, Uuid topicId, Collection<Node> nodes) {
+    /** Like {@link #requireTopicId(String, Uuid)}, but returns only once the leaders of {@code partitions}, which have one topic, have confirmed the id. */
+    public void confirmTopicId(List<TopicPartition> partitions, Uuid topicId) {
+        for (; ; retries.waitBeforeRetry()) {
+            ClusterView view = client.getView();
+            Set<Node> leaders = partitions.stream()
+                    .flatMap(partition -> Stream.ofNullable(view.findLeader(partition)))
+                    .collect(Collectors.toSet());
+            if (requireTopicId(
+                    partitions.get(0).topic(), topicId, leaders.isEmpty() ? view.responsiveBrokers() : leaders)) {
+                return;
+            }
+            client.requestMetadata();
+        }
+    }
+
+    /** Returns whether {@code nodes} is not empty, and each has answered with {@code topicId}. */
+    private boolean requireTopicId(String name, Uuid topicId, Collection<Node> nodes) {
+        boolean isConfirmed = !nodes.isEmpty();
         List<BrokerCall> calls = nodes.stream()
                 .map(node -> client.startCall(
                         node, new MetadataRequest.Builder(List.of(name), /* allowAutoTopicCreation= */ false)))
@@ -128,7 +148,9 @@ public final class ClusterAdmin {
                 client.requestMetadata();
                 throw new KafkaException("Kafka topic '%s' was deleted or recreated".formatted(name));
             }
+            isConfirmed &= error == Errors.NONE;
         }
+        return isConfirmed;
     }
 
     /** Returns the number of registered brokers, including those that are down. */

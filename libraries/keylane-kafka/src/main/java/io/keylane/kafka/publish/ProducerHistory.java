@@ -104,17 +104,17 @@ record ProducerHistory(RetryLoop retries, TopicPartition partition, long produce
         return scan.lastSequence;
     }
 
-    /** Returns whether the log has a batch of the transaction with {@code producerEpoch}. It reads from the start to that transaction's end. */
-    boolean hasRecords(int producerEpoch) {
-        boolean[] hasBatch = {false};
+    /** Returns the number of offsets in the batches of the transaction with {@code producerEpoch}. It reads from the start to that transaction's end. */
+    long countRecords(int producerEpoch) {
+        long[] recordCount = {0};
         LogScanner.scanBatches(retries, partition, 0, endOffset, batch -> {
             boolean isOwn = batch.producerId() == producerId;
-            hasBatch[0] = isOwn && !batch.isControlBatch() && batch.producerEpoch() == producerEpoch;
-            return !isOwn
-                    || batch.producerEpoch() < producerEpoch
-                    || (batch.isControlBatch() && batch.producerEpoch() == producerEpoch);
+            if (isOwn && !batch.isControlBatch() && batch.producerEpoch() == producerEpoch) {
+                recordCount[0] += batch.nextOffset() - batch.baseOffset();
+            }
+            return !isOwn || batch.producerEpoch() <= producerEpoch;
         });
-        return hasBatch[0];
+        return recordCount[0];
     }
 
     /** Returns whether other producers have written every offset from {@code startOffset} on. A deleted offset makes it false. */

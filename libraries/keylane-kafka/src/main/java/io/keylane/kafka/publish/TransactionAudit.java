@@ -30,12 +30,12 @@ record TransactionAudit(
      *
      * @param topicIds the current ids of the existing topics
      * @param isUnconfirmed whether a deleted partition may have missed its marker: Kafka commits a transaction all the same
-     * @throws ConnectorException if Kafka has lost writes, or no marker shows the outcome
+     * @throws ConnectorException if Kafka has lost writes or split the transaction, or no marker shows the outcome
      */
     Set<TopicPartition> findUncommittedPartitions(
             ProgressRecord record, Map<String, Uuid> topicIds, BooleanSupplier isUnconfirmed) {
         Set<TopicPartition> uncommitted = new HashSet<>();
-        Set<TopicPartition> deleted = new HashSet<>();
+        Map<TopicPartition, Long> deletedCounts = new HashMap<>();
         Map<TopicPartition, Long> undecidedOffsets = new HashMap<>();
         boolean hasCommitMarker = entry.isCommitted();
         for (ProgressRecord.Topic topic : record.topics()) {
@@ -52,7 +52,7 @@ record TransactionAudit(
                     checkLostWrites(partition, position);
                 }
                 if (position.isInTransaction() && isDeleted) {
-                    deleted.add(partition);
+                    deletedCounts.put(partition, position.recordCount() - position.confirmedCount());
                 } else if (position.isInTransaction()) {
                     switch (findOutcome(partition, position)) {
                         case COMMITTED -> hasCommitMarker = true;
@@ -71,19 +71,36 @@ record TransactionAudit(
         if (!hasCommitMarker) {
             uncommitted.addAll(undecidedOffsets.keySet());
         }
-        if (!deleted.isEmpty()
-                && (!hasCommitMarker
-                        || (isUnconfirmed.getAsBoolean() && deleted.stream().noneMatch(this::hasRecordsInSuccessor)))) {
-            uncommitted.addAll(deleted);
+        if (!deletedCounts.isEmpty()
+                && (!hasCommitMarker || (isUnconfirmed.getAsBoolean() && !hasRecordsInSuccessors(deletedCounts)))) {
+            uncommitted.addAll(deletedCounts.keySet());
         }
         return uncommitted;
     }
 
-    /** Kafka 4.0 appends a batch to whichever topic has its name. */
-    private boolean hasRecordsInSuccessor(TopicPartition partition) {
-        return states.containsKey(partition)
-                && getStates(partition).findState(entry.producerId()) != null
-                && openHistory(partition).hasRecords(entry.producerEpoch());
+    /**
+     * Kafka 4.0 appends a batch to whichever topic has its name.
+     *
+     * @param expectedCounts the transaction's records by deleted partition
+     * @throws ConnectorException if the recreated topics have only a part of them
+     */
+    private boolean hasRecordsInSuccessors(Map<TopicPartition, Long> expectedCounts) {
+        long expectedCount = 0;
+        long foundCount = 0;
+        for (var expected : expectedCounts.entrySet()) {
+            TopicPartition partition = expected.getKey();
+            expectedCount += expected.getValue();
+            if (states.containsKey(partition) && getStates(partition).findState(entry.producerId()) != null) {
+                foundCount += openHistory(partition).countRecords(entry.producerEpoch());
+            }
+        }
+        if (foundCount > 0 && foundCount < expectedCount) {
+            throw new ConnectorException(
+                    ("Kafka has split a transaction between deleted and recreated topics: partitions %s have %d of its %d records."
+                                    + " Delete and create those topics again, and restart a worker to publish all of them")
+                            .formatted(expectedCounts.keySet(), foundCount, expectedCount));
+        }
+        return foundCount > 0;
     }
 
     private ProducerHistory.Outcome findOutcome(TopicPartition partition, ProgressRecord.Position position) {

@@ -2,7 +2,6 @@ package io.keylane.kafka.publish;
 
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
-import io.keylane.kafka.client.ClusterView;
 import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
@@ -10,11 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -87,6 +84,11 @@ final class TransactionCommitter {
             session.addPartitions(partitions);
         }
         sender.sendRecords(allOutputs);
+        if (config.catalog().mayHaveKafka40Broker()) {
+            // It appends a batch to whichever topic has its name, so a commit could split the records between two
+            // topics.
+            requireSameTopics(outputs);
+        }
         boolean wasRepeated = session.endTransaction(true);
         awaitMarkers(outputs, producer);
         if (wasRepeated) {
@@ -174,16 +176,8 @@ final class TransactionCommitter {
         var admin = new ClusterAdmin(session.beginOperation("check the ids of the output topics"));
         outputs.stream()
                 .collect(Collectors.groupingBy(PartitionOutput::getTopicId))
-                .forEach((topicId, topicOutputs) -> {
-                    ClusterView view = client.getView();
-                    Set<Node> leaders = topicOutputs.stream()
-                            .flatMap(output -> Stream.ofNullable(view.findLeader(output.getPartition())))
-                            .collect(Collectors.toSet());
-                    admin.requireTopicId(
-                            topicOutputs.get(0).getPartition().topic(),
-                            topicId,
-                            leaders.isEmpty() ? view.responsiveBrokers() : leaders);
-                });
+                .forEach((topicId, topicOutputs) ->
+                        admin.confirmTopicId(PartitionOutput.listPartitions(topicOutputs), topicId));
     }
 
     private Map<TopicPartition, ProducerStates> lookUpStates(RetryLoop retries, List<PartitionOutput> outputs) {
