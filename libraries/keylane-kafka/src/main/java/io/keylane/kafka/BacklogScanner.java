@@ -6,6 +6,7 @@ import io.keylane.kafka.BacklogIndex.Pass;
 import io.keylane.kafka.BacklogIndex.ScanRequest;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordCursor;
+import io.keylane.kafka.client.RecordSpool;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -28,7 +29,12 @@ final class BacklogScanner implements AutoCloseable {
     private int nextStartIndex;
 
     BacklogScanner(
-            Fetcher.Topic topic, ScanRequest request, BacklogIndex index, ReaderAlignment alignment, Runnable wakeUp) {
+            Fetcher.Topic topic,
+            ScanRequest request,
+            BacklogIndex index,
+            ReaderAlignment alignment,
+            RecordSpool spool,
+            Runnable wakeUp) {
         this.index = index;
         pass = request.pass();
         isScanned = new boolean[request.startOffsets().length];
@@ -40,7 +46,7 @@ final class BacklogScanner implements AutoCloseable {
         // The index keeps all keys of a response, also those beyond the request.
         fetchBytes =
                 Math.max(MIN_FETCH_BYTES, TOTAL_FETCH_BYTES / (pass == Pass.KEYS ? isScanned.length : starts.size()));
-        queue = new FetchQueue(starts, alignment, wakeUp);
+        queue = new FetchQueue(starts, alignment, spool, wakeUp);
         updateFetchLimits(request);
         fetcher = Fetcher.addReader(topic, starts, queue);
     }

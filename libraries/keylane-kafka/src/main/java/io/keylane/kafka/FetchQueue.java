@@ -6,6 +6,7 @@ import io.keylane.api.connector.SourceOutput;
 import io.keylane.kafka.client.EndOffsetRequest;
 import io.keylane.kafka.client.FetchTarget;
 import io.keylane.kafka.client.FetchedRecords;
+import io.keylane.kafka.client.RecordSpool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class FetchQueue implements FetchTarget {
 
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
     private final @Nullable ReaderAlignment alignment;
+    private final @Nullable RecordSpool spool;
     private final int readPartitionCount;
     private final boolean isMerged;
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -45,6 +47,15 @@ final class FetchQueue implements FetchTarget {
     private volatile @Nullable RuntimeException failure;
 
     FetchQueue(List<PartitionOffset> partitions, @Nullable ReaderAlignment alignment, Runnable wakeReader) {
+        this(partitions, alignment, null, wakeReader);
+    }
+
+    FetchQueue(
+            List<PartitionOffset> partitions,
+            @Nullable ReaderAlignment alignment,
+            @Nullable RecordSpool spool,
+            Runnable wakeReader) {
+        this.spool = spool;
         partitions.forEach(start -> queuesByPartition.put(start.partition(), new PartitionQueue(start)));
         this.alignment = alignment;
         List<Integer> counts = alignment == null ? List.of(Integer.MAX_VALUE) : alignment.getPartitionCounts();
@@ -78,6 +89,11 @@ final class FetchQueue implements FetchTarget {
         return hasRoom || getQueue(partition).entries.isEmpty()
                 ? Math.max(MIN_SHARE_BYTES, capacityBytes / queuesByPartition.size())
                 : 0;
+    }
+
+    @Override
+    public @Nullable RecordSpool findSpool() {
+        return spool;
     }
 
     @Override

@@ -44,11 +44,6 @@ final class MergeWindow {
         return entries.peekFirst();
     }
 
-    /** The window must not be empty. */
-    long getLastTimestamp() {
-        return entries.getLast().record.timestamp();
-    }
-
     void addEntry(Entry entry) {
         entries.addLast(entry);
         byteCount += RecordCursor.estimateBytes(entry.record);

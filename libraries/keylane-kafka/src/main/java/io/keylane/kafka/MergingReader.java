@@ -8,6 +8,7 @@ import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.EndOffsetSampler;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordCursor;
+import io.keylane.kafka.client.RecordSpool;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -54,7 +55,8 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     private final ReaderAlignment alignment;
     private final Runnable wakeUp;
     private final RecordMerger merger;
-    private final RetentionMonitor retention;
+    private final RecordSpool spool;
+    private final BacklogSpooler spooler;
     private final List<PartitionInput> inputs;
     private final long switchEndMillis;
     private final Queue<Sample> newSamples = new ConcurrentLinkedQueue<>();
@@ -86,7 +88,9 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         maxBufferBytes = bufferBytes;
         this.alignment = alignment;
         this.wakeUp = wakeUp;
-        queue = new FetchQueue(partitions, alignment, wakeUp);
+        Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+        spool = new RecordSpool(temporaryDirectory);
+        queue = new FetchQueue(partitions, alignment, spool, wakeUp);
         if (partitions.size() != queue.getReadPartitionCount()) {
             throw new IllegalStateException("The merging reader of topic '%s' has %d partitions, expected %d"
                     .formatted(topic.name(), partitions.size(), queue.getReadPartitionCount()));
@@ -101,9 +105,9 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 counts.subList(0, counts.size() - 1),
                 WINDOW_BYTES,
                 2 * bufferBytes,
-                Path.of(System.getProperty("java.io.tmpdir")));
-        retention = new RetentionMonitor(topic, partitions.size(), wakeUp);
-        merger.setExpiryCheck(retention::isExpiring);
+                temporaryDirectory);
+        spooler = new BacklogSpooler(
+                topic, inputs.size(), spool, partition -> inputs.get(partition).outputOffset, alignment, wakeUp);
         switchEndMillis = BrokerClient.getMonotonicMillis() + switchTimeoutMillis;
         updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
@@ -192,6 +196,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         fetcher.removeReader(queue);
         inputs.forEach(input -> input.buffer.close());
         closeScanner();
+        spooler.close();
         merger.close();
     }
 
@@ -202,6 +207,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             byteCount += input.buffer.getRetainedBytes();
         }
         return byteCount;
+    }
+
+    long getSpooledOffset(int partition) {
+        return spool.getEndOffset(partition);
     }
 
     long getBufferBytes() {
@@ -252,14 +261,16 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             closeScanner();
         }
         if (request != null) {
-            retention.requestLookup();
             if (scanner == null) {
-                scanner = new BacklogScanner(topic, request, merger.getBacklogIndex(), alignment, wakeUp);
+                scanner = new BacklogScanner(topic, request, merger.getBacklogIndex(), alignment, spool, wakeUp);
+                inputs.forEach(
+                        input -> spooler.observeTimestamp(input.partition, merger.getHeadTimestamp(input.partition)));
             }
             if (scanner.pollRecords(request)) {
                 wakeUp.run();
             }
         }
+        spooler.pollRecords(request != null);
     }
 
     private void closeScanner() {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  *       full window.
  *   <li>B waits for the records of its Kafka key that samples, or else timestamps, show to be earlier. So the timestamps of other keys
  *       matter only if these dependencies form a cycle with the offsets.
- *   <li>The earliest record waits for no scan if it may expire meanwhile, unless a window shows disorder. With correct clocks it has no
- *       predecessor.
  *   <li>Among the other records, samples and then timestamps select the next.
  * </ul>
  *
@@ -46,9 +43,6 @@ final class RecordMerger implements AutoCloseable {
 
     /** The default {@code delivery.timeout.ms}: a correct timestamp is at most this much earlier than those before it in its partition. */
     private static final long MAX_APPEND_DELAY_MILLIS = 120_000;
-
-    /** Without an outage, a record waits less than this in its producer. */
-    private static final long MAX_BATCHING_MILLIS = 1000;
 
     private record Sample(long[] endOffsets, long epochMillis) {}
 
@@ -80,7 +74,6 @@ final class RecordMerger implements AutoCloseable {
     private long maxScannedSampleIndex = Long.MAX_VALUE;
 
     private @Nullable ScanRequest scanRequest;
-    private Predicate<ConsumerRecord<?, ?>> isExpiring = record -> false;
 
     /** The size of the records in all windows that exceed a window's share and are not stubs. */
     private long largeRecordBytes;
@@ -142,11 +135,6 @@ final class RecordMerger implements AutoCloseable {
         maxScannedSampleIndex = sampleIndex + 1;
     }
 
-    /** {@code newIsExpiring} tells whether retention may remove a record during a scan of the backlog. */
-    void setExpiryCheck(Predicate<ConsumerRecord<?, ?>> newIsExpiring) {
-        isExpiring = newIsExpiring;
-    }
-
     BacklogIndex getBacklogIndex() {
         return backlog;
     }
@@ -182,6 +170,11 @@ final class RecordMerger implements AutoCloseable {
 
     boolean isFull(int partition) {
         return windows[partition].isFull();
+    }
+
+    /** Returns the timestamp of the next record of {@code partition}, or {@link Long#MIN_VALUE} if its window is empty. */
+    long getHeadTimestamp(int partition) {
+        return isEmpty(partition) ? Long.MIN_VALUE : getHead(partition).record().timestamp();
     }
 
     boolean isEmpty(int partition) {
@@ -263,8 +256,7 @@ final class RecordMerger implements AutoCloseable {
             head = getEarliestHead(oldestSampleIndex);
         }
         List<Dependency> path = new ArrayList<>();
-        while (head.sampleIndex() + 1 < incompleteSampleIndex
-                && checkBacklogIndex(head, path.isEmpty() && isExpiring.test(head.record()))) {
+        while (head.sampleIndex() + 1 < incompleteSampleIndex && checkBacklogIndex(head)) {
             KeyRecord predecessor = findPredecessor(head);
             if (predecessor == null) {
                 return head;
@@ -281,7 +273,7 @@ final class RecordMerger implements AutoCloseable {
     }
 
     /** Returns whether the windows and the index have each record that may precede {@code head}. Otherwise it may set {@code scanRequest}. */
-    private boolean checkBacklogIndex(Entry head, boolean isUrgent) {
+    private boolean checkBacklogIndex(Entry head) {
         if (head.key() == null) {
             return true;
         }
@@ -289,16 +281,13 @@ final class RecordMerger implements AutoCloseable {
         if (lastSampleIndex >= getNextSampleIndex()) {
             return false;
         }
-        return checkScan(Pass.TIMESTAMPS, head, lastSampleIndex, isUrgent)
-                && checkScan(Pass.KEYS, head, lastSampleIndex, isUrgent);
+        return checkScan(Pass.TIMESTAMPS, head, lastSampleIndex) && checkScan(Pass.KEYS, head, lastSampleIndex);
     }
 
-    private boolean checkScan(Pass pass, Entry head, long lastSampleIndex, boolean isUrgent) {
+    private boolean checkScan(Pass pass, Entry head, long lastSampleIndex) {
         long[] endOffsets = null;
         for (int partition = 0; partition < windows.length; partition++) {
-            if (partition == head.record().partition()
-                    || windows[partition].sampleIndex > lastSampleIndex
-                    || (isUrgent && !showsHiddenEarlierRecords(partition, head))) {
+            if (partition == head.record().partition() || windows[partition].sampleIndex > lastSampleIndex) {
                 continue;
             }
             long endOffset = getSample(lastSampleIndex).endOffsets[partition];
@@ -318,13 +307,6 @@ final class RecordMerger implements AutoCloseable {
         }
         scanRequest = endOffsets == null ? null : backlog.createRequest(pass, endOffsets);
         return scanRequest == null;
-    }
-
-    /** Returns whether the full window begins far ahead of its end, which is no later than {@code head}. */
-    private boolean showsHiddenEarlierRecords(int partition, Entry head) {
-        long lastTimestamp = windows[partition].getLastTimestamp();
-        return lastTimestamp <= head.record().timestamp()
-                && getHead(partition).record().timestamp() - lastTimestamp > MAX_BATCHING_MILLIS;
     }
 
     private long getLargeRecordBytes(ConsumerRecord<byte[], byte[]> record) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -18,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells which records of a topic may expire while a {@link BacklogScanner} reads the rest: those in the last quarter of their retention,
- * but at most its last hour. They are merged without that scan, so nothing counts without evidence.
+ * but at most its last hour. Without DescribeConfigs, each partition may be at a limit of size. A record that counts wrongly only takes
+ * space in the spool.
  *
  * <p>Thread ownership: the task's thread. Each lookup has a thread of its own, and there is one at a time.
  */
@@ -35,6 +35,7 @@ final class RetentionMonitor {
     private volatile boolean isConfigRefused;
     private volatile long minSafeTimestamp = Long.MIN_VALUE;
     private volatile long[] minSafeOffsets;
+    private volatile long[] logStartOffsets;
 
     RetentionMonitor(Fetcher.Topic topic, int partitionCount, Runnable wakeUp) {
         this.topic = topic;
@@ -43,11 +44,17 @@ final class RetentionMonitor {
                 .mapToObj(partition -> new TopicPartition(topic.name(), partition))
                 .toList();
         minSafeOffsets = new long[partitionCount];
+        logStartOffsets = new long[partitionCount];
     }
 
     /** Returns false until a lookup has completed. */
-    boolean isExpiring(ConsumerRecord<?, ?> record) {
-        return record.timestamp() < minSafeTimestamp || record.offset() < minSafeOffsets[record.partition()];
+    boolean isExpiring(int partition, long offset, long timestamp) {
+        return timestamp < minSafeTimestamp || offset < minSafeOffsets[partition];
+    }
+
+    /** Returns a lower bound of the log start offset. */
+    long getStartOffset(int partition) {
+        return logStartOffsets[partition];
     }
 
     /** Starts a lookup, unless one is running or recent. */
@@ -72,9 +79,13 @@ final class RetentionMonitor {
         }
     }
 
-    /** Sets {@code minSafeTimestamp}, and returns the offsets. Under a limit of size, they count once a log is trimmed. */
+    /** Sets {@code logStartOffsets} and {@code minSafeTimestamp}, and returns the safe offsets. */
     private long[] lookUpLimits(RetryLoop retries) {
         Map<String, String> config = readConfig(retries);
+        var startOffsets = OffsetQuery.listLowerBounds(retries, partitions, OffsetQuery.Target.LOG_START);
+        logStartOffsets = partitions.stream()
+                .mapToLong(partition -> Objects.requireNonNull(startOffsets.get(partition)))
+                .toArray();
         boolean isDeleting = config.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
                 .contains(TopicConfig.CLEANUP_POLICY_DELETE);
         long retentionMillis = Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"));
@@ -82,18 +93,27 @@ final class RetentionMonitor {
                 ? System.currentTimeMillis()
                         - (retentionMillis - Math.min(MAX_MARGIN_MILLIS, retentionMillis / MARGIN_DIVISOR))
                 : Long.MIN_VALUE;
-        if (!isDeleting || Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")) < 0) {
+        double sizeMargin = isDeleting ? computeSizeMargin(config) : 0;
+        if (sizeMargin == 0) {
             return new long[partitions.size()];
         }
-        var startOffsets = OffsetQuery.listLowerBounds(retries, partitions, OffsetQuery.Target.LOG_START);
         var endOffsets = OffsetQuery.listLowerBounds(retries, partitions, OffsetQuery.Target.HIGH_WATERMARK);
         return partitions.stream()
                 .mapToLong(partition -> {
                     long startOffset = Objects.requireNonNull(startOffsets.get(partition));
                     long endOffset = Objects.requireNonNull(endOffsets.get(partition));
-                    return startOffset == 0 ? 0 : startOffset + (endOffset - startOffset) / MARGIN_DIVISOR;
+                    return startOffset + (long) ((endOffset - startOffset) * sizeMargin);
                 })
                 .toArray();
+    }
+
+    /** Returns the oldest fraction of a partition that its limit of size may remove soon. Kafka removes whole segments. */
+    private static double computeSizeMargin(Map<String, String> config) {
+        double retentionBytes = Long.parseLong(config.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "0"));
+        double segmentBytes = Long.parseLong(config.getOrDefault(TopicConfig.SEGMENT_BYTES_CONFIG, "0"));
+        return retentionBytes < 0
+                ? 0
+                : Math.min(1, Math.max(1.0 / MARGIN_DIVISOR, segmentBytes / Math.max(1, retentionBytes)));
     }
 
     /** Returns no setting without DescribeConfigs on the topic. */

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,14 +18,12 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -321,6 +318,57 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
+    /**
+     * An open transaction prolongs the scan. Partition 1 has the earliest record, and the window of partition 0 has only misdated ones.
+     * The large record is fetched again when it is next.
+     */
+    @ParameterizedTest
+    @CsvSource({"retention.ms, 604800000", "retention.bytes, 1000000000"})
+    void keepsOrderOfRecordsThatExpireDuringScan(String setting, String value) throws Exception {
+        topic += "-expiring";
+        broker.createTopic(new NewTopic(topic, 32, (short) 1).configs(Map.of(setting, value)));
+        List<PartitionOffset> starts =
+                KafkaSource.builder(cluster, topic).build().discoverPartitions();
+        long oldMillis = System.currentTimeMillis() - TimeUnit.DAYS.toMillis(7) + TimeUnit.MINUTES.toMillis(30);
+        List<ProducerRecord<String, String>> records = new ArrayList<>();
+        records.add(new ProducerRecord<>(topic, 1, oldMillis - 1000, "quiet", "0"));
+        for (int index = 0; index < 300; index++) {
+            String padding = "v".repeat(index == 10 ? 600_000 : 10_000);
+            records.add(new ProducerRecord<>(topic, 0, oldMillis + 30_000, "other-" + index, padding));
+        }
+        for (int index = 0; index < KEY_COUNT; index++) {
+            records.add(new ProducerRecord<>(topic, 0, oldMillis, "key-" + index, "1"));
+            records.add(new ProducerRecord<>(topic, 20, oldMillis + 1000, "key-" + index, "2"));
+        }
+        broker.produceRecords(records);
+        long expiredOffset = 300 + KEY_COUNT;
+        var identifiedTopic =
+                new Fetcher.Topic(cluster.getProperties(), topic, starts.get(0).identity());
+        var merging = new AtomicReference<MergingReader>();
+        try (var producer = broker.openProducer(topic)) {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, 0, "last", "0")).get();
+            try (var reader = new TestReader(starts, wakeUp -> {
+                merging.set(new MergingReader(
+                        identifiedTopic, starts, new ManualAlignment(List.of(2, 32)), 0, 256 << 10, wakeUp));
+                return merging.get();
+            })) {
+                reader.pollUntil(() -> merging.get().getSpooledOffset(0) == expiredOffset);
+                broker.deleteRecords(new TopicPartition(topic, 0), expiredOffset);
+                producer.commitTransaction();
+                reader.pollUntil(() -> reader.records.size() == records.size() + 1);
+
+                assertKeyOrder(reader);
+                assertThat(reader.records)
+                        .filteredOn(record -> record.partition() == 0)
+                        .map(record -> record.offset())
+                        .isEqualTo(
+                                LongStream.rangeClosed(0, expiredOffset).boxed().toList());
+                reader.pollUntil(() -> merging.get().getSpooledOffset(0) == 0);
+            }
+        }
+    }
+
     @Test
     void findsOnlyLastHourOfLongRetention() throws Exception {
         createEmptyTopic(1);
@@ -330,20 +378,23 @@ class AddedPartitionTest extends BrokerFixture {
                 Long.toString(TimeUnit.DAYS.toMillis(7)));
         var monitor = new RetentionMonitor(new Fetcher.Topic(cluster.getProperties(), topic, ""), 1, () -> {});
 
-        while (!monitor.isExpiring(createRecord(0, TimeUnit.DAYS.toMillis(7) - TimeUnit.MINUTES.toMillis(50)))) {
+        while (!isExpiring(monitor, 0, TimeUnit.DAYS.toMillis(7) - TimeUnit.MINUTES.toMillis(50))) {
             monitor.requestLookup();
             Thread.sleep(10);
         }
 
-        assertThat(monitor.isExpiring(createRecord(0, TimeUnit.DAYS.toMillis(6))))
-                .isFalse();
+        assertThat(isExpiring(monitor, 0, TimeUnit.DAYS.toMillis(6))).isFalse();
     }
 
-    /** The partition has the offsets 40 to 119. {@code ageMillis} and {@code offset} are those of the last expiring record. */
+    /** The partition has the offsets 40 to 119. {@code ageMillis} and {@code offset} are those of the last expiring record. A segment has 1 GiB. */
     @ParameterizedTest
-    @CsvSource({"retention.ms, 4000000, 3100000, 60", "retention.bytes, 1000000, 0, 59"})
-    void findsRecordsInLastQuarterOfRetention(String setting, String value, long ageMillis, long offset)
-            throws Exception {
+    @CsvSource({
+        "retention.ms, 4000000, 3100000, 60, 60",
+        "retention.bytes, 8000000000, 0, 59, 60",
+        "retention.bytes, 2147483648, 0, 79, 80"
+    })
+    void findsRecordsInLastQuarterOfRetention(
+            String setting, String value, long ageMillis, long offset, long safeOffset) throws Exception {
         createEmptyTopic(1);
         broker.changeConfig(new ConfigResource(ConfigResource.Type.TOPIC, topic), setting, value);
         broker.produceRecords(Collections.nCopies(120, new ProducerRecord<>(topic, "0")));
@@ -353,8 +404,8 @@ class AddedPartitionTest extends BrokerFixture {
         monitor.requestLookup();
         answer.await();
 
-        assertThat(monitor.isExpiring(createRecord(offset, ageMillis))).isTrue();
-        assertThat(monitor.isExpiring(createRecord(60, 2_900_000))).isFalse();
+        assertThat(isExpiring(monitor, offset, ageMillis)).isTrue();
+        assertThat(isExpiring(monitor, safeOffset, 2_900_000)).isFalse();
     }
 
     @Test
@@ -403,19 +454,8 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
-    private ConsumerRecord<String, String> createRecord(long offset, long ageMillis) {
-        return new ConsumerRecord<>(
-                topic,
-                0,
-                offset,
-                System.currentTimeMillis() - ageMillis,
-                TimestampType.CREATE_TIME,
-                0,
-                0,
-                "",
-                "",
-                new RecordHeaders(),
-                Optional.empty());
+    private static boolean isExpiring(RetentionMonitor monitor, long offset, long ageMillis) {
+        return monitor.isExpiring(0, offset, System.currentTimeMillis() - ageMillis);
     }
 
     private void createEmptyTopic(int partitionCount) {

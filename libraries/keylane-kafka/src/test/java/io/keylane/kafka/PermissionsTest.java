@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.StreamWriter;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -103,6 +105,9 @@ class PermissionsTest {
                 try (var reader = new TestReader(source, source.discoverPartitions())) {
                     assertThat(reader.readThrough("a")).containsExactly("a");
                 }
+                if (!hasClusterPermission) {
+                    assertOldestRecordsMayExpire(broker, cluster);
+                }
                 monitor.watchTopic("refused");
                 while (monitor.describeOutage().isEmpty()) {
                     Thread.sleep(20);
@@ -110,6 +115,19 @@ class PermissionsTest {
                 assertThat(monitor.describeOutage()).contains(unused.getProxy().getAddress(), "Authentication failed");
             }
         }
+    }
+
+    /** The job lacks DescribeConfigs on the topic, which gets the offsets 0 to 3. */
+    private static void assertOldestRecordsMayExpire(TestBroker broker, KafkaCluster cluster) throws Exception {
+        broker.produceRecords(Collections.nCopies(3, new ProducerRecord<>("job-output", "b")));
+        var answer = new CountDownLatch(1);
+        var retention = new RetentionMonitor(
+                new Fetcher.Topic(cluster.getProperties(), "job-output", ""), 1, answer::countDown);
+        retention.requestLookup();
+        answer.await();
+
+        assertThat(retention.isExpiring(0, 0, System.currentTimeMillis())).isTrue();
+        assertThat(retention.isExpiring(0, 1, 0)).isFalse();
     }
 
     /** Only the broker's anonymous user may use the former topic. */

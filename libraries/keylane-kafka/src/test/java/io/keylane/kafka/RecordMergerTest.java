@@ -268,57 +268,6 @@ class RecordMergerTest {
         assertKeyOrder();
     }
 
-    @Test
-    void pollsExpiringRecordsWithoutScan() {
-        merger.setExpiryCheck(record -> record.timestamp() < 1000);
-        IntStream.range(0, 3000).forEach(index -> appendRecord(index % PARTITION_COUNT, "card-" + index % 7, index));
-        takeSample();
-        takeSample();
-        while (merger.getScanRequest() == null) {
-            IntStream.range(0, PARTITION_COUNT).forEach(this::addRecords);
-            pollRecords();
-        }
-        assertThat(polled).hasSize(1000);
-
-        drainLogs();
-        assertKeyOrder();
-    }
-
-    /** Expected to fail: without the scan, the older records of the other partitions could lose their order too. */
-    @Test
-    void pollsWithoutScanIfOnlyPartitionWithLaterRecordsIsExpiring() {
-        merger.setExpiryCheck(record -> record.partition() == 1);
-        appendRecord(0, "quiet", 0);
-        IntStream.range(1, 3000).forEach(index -> appendRecord(1, "card-" + index % 7, index));
-        takeSample();
-        takeSample();
-
-        IntStream.range(0, PARTITION_COUNT).forEach(this::addRecords);
-        pollRecords();
-
-        assertThat(merger.getScanRequest()).isNotNull();
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(polled).isNotEmpty());
-    }
-
-    @Test
-    void scansForExpiringKeyBehindShortRunOfFutureRecords() {
-        merger.setExpiryCheck(record -> true);
-        mergeKeyBehindFutureRecords(30);
-
-        assertKeyOrder();
-    }
-
-    /** Expected to fail: only a scan shows the key's first record, and retention could remove the oldest ones meanwhile. */
-    @Test
-    void keepsOrderOfExpiringKeyBehindFutureRecordsThatFillWindow() {
-        merger.setExpiryCheck(record -> true);
-        mergeKeyBehindFutureRecords(100);
-
-        assertThat(polled).hasSize(writtenCount);
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertKeyOrder);
-    }
-
     /** Each step moves a card. The clocks of other keys are wrong for long runs, and no sample orders the first half. */
     @ParameterizedTest
     @MethodSource("generateSeeds")

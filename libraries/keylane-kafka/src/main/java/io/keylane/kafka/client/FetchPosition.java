@@ -147,6 +147,13 @@ final class FetchPosition {
     FetchedRecords endFetch(FetchResponseData.@Nullable PartitionData data, long nowMillis) {
         isInFlight = false;
         nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        RecordSpool spool = target.findSpool();
+        if (data != null
+                && data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
+                && spool != null
+                && spool.containsOffset(partition, offset)) {
+            return readSpool(spool, nowMillis);
+        }
         if (data == null || !checkResponse(data)) {
             scheduleRetry(nowMillis);
             return null;
@@ -167,8 +174,20 @@ final class FetchPosition {
         if (isProbe) {
             return null;
         }
-        FetchedRecords records = new FetchedRecords(partition, offset, data);
-        if (records.getNextOffset() == offset) {
+        return advanceOffset(new FetchedRecords(partition, offset, data), nowMillis);
+    }
+
+    private @Nullable FetchedRecords readSpool(RecordSpool spool, long nowMillis) {
+        failureCount = 0;
+        missingOffsetEpoch = NO_EPOCH;
+        // No response size bounds these records, so the target's capacity is checked again.
+        int freeBytes = isProbe ? 0 : getFreeBytes();
+        return freeBytes == 0 ? null : advanceOffset(spool.readRecords(partition, offset, freeBytes), nowMillis);
+    }
+
+    /** Returns {@code records}, or null if they do not move the position. */
+    private @Nullable FetchedRecords advanceOffset(@Nullable FetchedRecords records, long nowMillis) {
+        if (records == null || records.getNextOffset() == offset) {
             return null;
         }
         offset = records.getNextOffset();

@@ -1,5 +1,7 @@
 package io.keylane.kafka.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** Receives the records of some partitions on the consumer's thread. No method blocks. */
 public interface FetchTarget {
     /** Reports a lower bound of the topic's partition count. */
@@ -7,6 +9,10 @@ public interface FetchTarget {
 
     /** Limits the next fetch of {@code partition}. {@link BatchConsumer#wakeUp} must follow a change from 0. */
     int getFreeBytes(int partition);
+
+    /** Returns the spool that is read where Kafka no longer has an offset, or null. */
+    @Nullable
+    RecordSpool findSpool();
 
     /** The target must not read {@code records} before their release. */
     void addRecords(FetchedRecords records);

@@ -63,6 +63,22 @@ public final class FetchedRecords {
         }
     }
 
+    /** Copies {@code committedBatches}, which a {@link RecordSpool} has read. */
+    FetchedRecords(
+            TopicPartition partition,
+            long startOffset,
+            List<DefaultRecordBatch> committedBatches,
+            long nextOffset,
+            int lastLeaderEpoch) {
+        this.partition = partition;
+        this.startOffset = startOffset;
+        this.nextOffset = nextOffset;
+        this.lastLeaderEpoch = lastLeaderEpoch;
+        byteCount = committedBatches.stream().mapToInt(RecordBatch::sizeInBytes).sum();
+        batches.addAll(committedBatches);
+        copyBatches();
+    }
+
     public TopicPartition getPartition() {
         return partition;
     }
@@ -90,13 +106,21 @@ public final class FetchedRecords {
             return;
         }
         isCopied = true;
+        ByteBuffer buffer = serializeBatches();
+        batches.clear();
+        MemoryRecords.readableRecords(buffer).batches().forEach(batch -> batches.add((DefaultRecordBatch) batch));
+    }
+
+    ByteBuffer serializeBatches() {
         ByteBuffer buffer = ByteBuffer.allocate(
                 batches.stream().mapToInt(RecordBatch::sizeInBytes).sum());
         batches.forEach(batch -> batch.writeTo(buffer));
-        batches.clear();
-        MemoryRecords.readableRecords(buffer.flip())
-                .batches()
-                .forEach(batch -> batches.add((DefaultRecordBatch) batch));
+        return buffer.flip();
+    }
+
+    /** Returns {@link Long#MIN_VALUE} without a committed batch. */
+    public long getMaxTimestamp() {
+        return batches.stream().mapToLong(RecordBatch::maxTimestamp).max().orElse(Long.MIN_VALUE);
     }
 
     /** Returns the requested offset. The first batch may begin before it. */
