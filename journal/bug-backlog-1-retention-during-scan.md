@@ -6,12 +6,12 @@
 
 **Cause.** The merge stayed at the oldest offsets until it had scanned the whole backlog.
 
-**Fix.** While a scan runs, `RetentionMonitor` reads the topic's retention. The earliest record needs no scan if it is in the last quarter of it, unless another window begins over 1 s ahead of its own end. With correct clocks, the earliest record has no predecessor.
+**First fix.** While a scan runs, `RetentionMonitor` reads the topic's retention. The earliest record needs no scan if it is in the last quarter of it, unless another window begins over 1 s ahead of its own end. With correct clocks, the earliest record has no predecessor.
 
 **Rejected.** A limit on the look-ahead for all topics would give up the exact order where nothing expires. A log start offset that moves comes too late. Keeping the scanned records needs as much disk as the topic.
 
-**Remaining.** Among expiring records, a misdated run that fills a window can still hide a key's earlier record. And a scan that visible disorder or a moved key requires there can still lose the race, which stops the job.
+**Fix.** That skip [lost the order of keys](bug-topics-1-expiring-backlog-loses-order.md), and [missed a case](bug-topics-2-size-retention-during-scan.md). A spool of only the expiring records has replaced it.
 
-**Tests.** In `RecordMergerTest`, `pollsExpiringRecordsWithoutScan`, `scansForExpiringKeyBehindShortRunOfFutureRecords` and the expected failure `keepsOrderOfExpiringKeyBehindFutureRecordsThatFillWindow`. `AddedPartitionTest.findsRecordsInLastQuarterOfRetention`.
+**Tests.** In `AddedPartitionTest`, `keepsOrderOfRecordsThatExpireDuringScan` and `findsRecordsInLastQuarterOfRetention`.
 
 **Cost.** Up to three lookups every 0.5 s during a scan.

@@ -11,8 +11,12 @@ It is not repeated if the new topic has its records, as it may on Kafka 4.0.
 
 **Failed attempt.** That alone still lost 3 of 8. The coordinator writes a marker to whichever topic has the name, so the writer saw its markers in the new topic and reported success. It now checks the topic ids with the leaders afterwards.
 
-**Remaining.** If Kafka 4.0 splits one transaction between the old and the new topic, the part in the old one is not repeated. That needs a recreation between two requests of the transaction; it was not reproduced, and has no test.
+**Two further causes** were read in the code, and not reproduced on a broker of Kafka 4.0:
 
-**Tests.** `RepeatedTakeoverTest.repeatsTransactionInRecreatedTopicUnlessItsMarkersWereSeen`, `RecreatedOutputTest.repeatsOpenTransactionUnlessNewTopicHasItsRecords`, `PublisherTest.offersReplayOnlyOfOutputThatIsNotCountedAsPublished`.
+- That version can split a transaction between the old and the new topic, and any record in the new one counted as all. The writer now also checks the ids before the commit, so a split transaction is aborted and repeated.
+  A delayed copy of a batch could still arrive between that check and the commit. The takeover therefore counts the records, and stops with the cause if the new topic has only some.
+- An unanswered check counted as a confirmation. It is now repeated until the present leaders answer.
 
-**Cost.** One metadata request to each leader after each transaction; not measured. The new topic can repeat a transaction that the old one had committed, if the deletion preceded that check or another worker takes over.
+**Tests.** `RepeatedTakeoverTest.repeatsTransactionInRecreatedTopicUnlessItsMarkersWereSeen`, `RecreatedOutputTest.repeatsOpenTransactionUnlessNewTopicHasItsRecords`, `endsAttemptIfTopicIsRecreatedBeforeLeaderConfirmsItsId` and `stopsUntilTopicWithPartOfTransactionIsRecreated` there, `PublisherTest.offersReplayOnlyOfOutputThatIsNotCountedAsPublished`.
+
+**Cost.** One metadata request to each leader after each transaction, and one before it while `metadata.version` is that of 4.0; not measured. The new topic can repeat a transaction that the old one had committed, if the deletion preceded that check or another worker takes over.
