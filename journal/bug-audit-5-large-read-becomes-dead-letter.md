@@ -6,6 +6,6 @@
 
 **Fix.** The attempt fails with the record's offset, as for a write above the heap's limit.
 
-**Test.** `TaskMemoryTest.namesReadOfCollectionThatExceedsHeapWithoutDiscardingIt` and `namesRecordWhosePagesExceedHeapTogether`. Both had expected the dead letter.
+**Test.** `TaskMemoryTest.namesReadOfCollectionThatExceedsHeapWithoutDiscardingIt` and `namesRecordWhosePagesExceedHeapTogether`. Both had expected the dead letter. `clearsCollectionWhoseReadHasExceededHeap` shows that such a collection can still be cleared.
 
 **Cost.** Such a job stops until it gets a larger heap, reads in pages or skips the record.

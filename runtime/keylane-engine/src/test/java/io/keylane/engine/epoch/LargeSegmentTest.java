@@ -7,15 +7,26 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
 import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.client.ClientContext;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.client.FakeStorageNode;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.MessageCodec;
+import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class LargeSegmentTest {
@@ -23,7 +34,7 @@ class LargeSegmentTest {
     private static final int ENTRY_COUNT = 19;
 
     @Test
-    void allocatesOneCopyOfCachedEntriesInChunks() {
+    void allocatesOneCopyOfCachedEntriesInChunksAndOneMessagePerPart() {
         int[] shards = {0};
         StateCache cache = new StateCache(1 << 20, 0);
         var timers = new TimerService(new SilentClient(), shards, new long[1], CheckpointId.INITIAL, 0, () -> {});
@@ -49,6 +60,46 @@ class LargeSegmentTest {
         assertThat(segments).allMatch(chunk -> chunk.entries().length < EpochQueue.SEGMENT_CHUNK_BYTES + VALUE_BYTES);
         assertThat(segments.stream().mapToLong(chunk -> chunk.entries().length).sum())
                 .isBetween(segmentBytes, segmentBytes + 1000);
+        assertOnePartAndOneMessageAreAllocated(segments);
+    }
+
+    /** Only the parts in the transport's backlog exist at one time, so the bound applies to each message. */
+    private static void assertOnePartAndOneMessageAreAllocated(List<StorageMessage.Segment> chunks) {
+        SimulatedCluster cluster = new SimulatedCluster(1);
+        SimulatedNode worker = cluster.startNode("worker");
+        var context = new ClientContext(
+                worker.getMainLoop(),
+                worker.getTransport(),
+                new StorageMessage.Client(1, 1, 0),
+                ClientSettings.DEFAULT);
+        var stager = new EpochStager(
+                context,
+                new int[] {0},
+                CheckpointId.INITIAL,
+                FakeStorageNode.createPlacement(1, 1),
+                new SimpleMeterRegistry());
+        MessageCodec.loadTypes();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        ByteWriter receivedEntries = new ByteWriter();
+        AtomicLong oldAllocatedBytes = new AtomicLong();
+        cluster.getNetwork().addInterceptor((sender, receiver, request) -> {
+            ByteWriter message = new ByteWriter();
+            MessageCodec.writeMessage(request, message);
+            assertThat(threads.getCurrentThreadAllocatedBytes() - oldAllocatedBytes.get())
+                    .isLessThan(VALUE_BYTES * 5L / 2);
+            if (receiver.equals("storage-0")) {
+                var decoded = (StorageMessage.StageRequest) MessageCodec.decodeMessage(message.toByteArray());
+                decoded.decodeSegments().forEach(part -> receivedEntries.writeBytes(part.entries()));
+            }
+            oldAllocatedBytes.set(threads.getCurrentThreadAllocatedBytes());
+            return null;
+        });
+        oldAllocatedBytes.set(threads.getCurrentThreadAllocatedBytes());
+
+        stager.stageEpoch(1, 0, chunks, placementVersion -> {});
+
+        assertThat(Arrays.mismatch(receivedEntries.toByteArray(), SegmentBlock.concatenateEntries(chunks)))
+                .isEqualTo(-1);
     }
 
     private static final class SilentClient implements StateClient {

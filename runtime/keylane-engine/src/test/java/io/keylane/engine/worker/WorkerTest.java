@@ -14,6 +14,7 @@ import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.testing.NetworkConditions;
 import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -146,18 +147,26 @@ class WorkerTest {
     @Test
     void keepsFramesThatArriveBeforeTheAssignment() {
         startCluster(1, WorkerSettings.createDefault(LIMITS));
-        cluster.getNetwork().partition(List.of("coordinator"), List.of("worker-1"));
+        List<ExchangeMessage.Frame> frames = new ArrayList<>();
+        SimulatedNetwork network = cluster.getNetwork();
+        network.partition(List.of("coordinator"), List.of("worker-1"));
+        network.addInterceptor((sender, receiver, message) -> {
+            if (message instanceof ExchangeMessage.Frame frame && receiver.equals("worker-1")) {
+                frames.add(frame);
+            }
+            return message;
+        });
         coordinator.startAttempt(2);
         job.appendRecords(100);
         cluster.runFor(SETTLE_TIME);
-        cluster.getNetwork().healPartitions();
-        // All later frames depend on the first one, which preceded the assignment.
-        cluster.getNetwork()
-                .addInterceptor((sender, receiver, message) -> message instanceof ExchangeMessage.Frame frame
-                                && frame.sequenceNumber() == 0
-                                && receiver.equals("worker-1")
-                        ? null
-                        : message);
+        // A source waits for a first frame of each peer. This one lets worker-0 send records before the assignment.
+        ExchangeMessage.Frame first = frames.get(0);
+        var peer = new ExchangeMessage.Sender(first.sender().jobId(), 1, 1, 0);
+        network.deliverMessage("worker-1", "worker-0", new ExchangeMessage.Frame(peer, 0, 0, first.element()));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(frames).hasSizeGreaterThan(1);
+        network.healPartitions();
+        network.addInterceptor((sender, receiver, message) -> message instanceof ExchangeMessage ? null : message);
         cluster.runFor(SETTLE_TIME);
 
         assertThat(registries.get(1).get("keylane.task.keyed.records").functionCounters())
