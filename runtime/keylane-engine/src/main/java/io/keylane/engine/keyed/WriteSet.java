@@ -12,6 +12,7 @@ import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -94,7 +95,7 @@ final class WriteSet {
         }
     }
 
-    /** Throws if the last entries of all keys and the timer changes exceed the limits of one record. */
+    /** Throws if the last entries of all keys and the last changes of all timers exceed the limits of one record. */
     void checkSize(EffectBudget budget) {
         long maxBytes = budget.getMaxWriteBytes();
         long maxCount = budget.getMaxWriteCount(hasTrackedEntry || cellsByKey != null);
@@ -109,7 +110,9 @@ final class WriteSet {
 
     /** Returns false if the effects may not grow further, and from then on even if they shrink. A shadow may never have large ones. */
     boolean tryReserveMemory(LargeRecordBudget budget, Invocation invocation) {
-        if (entryCount > 1 && budget.needsReservation(computeEffectBytes()) && hasGrownSince(reservedStateBytes)) {
+        if (entryCount + timerChanges.size() > 1
+                && budget.needsReservation(computeEffectBytes())
+                && hasGrownSince(reservedStateBytes)) {
             // A reservation lasts until the checkpoint, and overwritten entries do not.
             removeOverwrittenEntries();
             reservedStateBytes = getStateBytes();
@@ -231,6 +234,24 @@ final class WriteSet {
         compactChunks();
         indexedChunkIndex = 0;
         indexedBytes = 0;
+        removeOverwrittenTimerChanges();
+    }
+
+    /** Keeps the last change of each timer. The sort is stable, and needs less memory than a set of the keys. */
+    private void removeOverwrittenTimerChanges() {
+        timerChanges.sort(Comparator.comparing(TimerChange::timerKey, Arrays::compareUnsigned));
+        int keptCount = 0;
+        for (int index = 0; index < timerChanges.size(); index++) {
+            TimerChange change = timerChanges.get(index);
+            if (index + 1 < timerChanges.size()
+                    && Arrays.equals(
+                            change.timerKey(), timerChanges.get(index + 1).timerKey())) {
+                timerBytes -= change.timerKey().length + TimerChanges.MAX_ENTRY_OVERHEAD_BYTES;
+            } else {
+                timerChanges.set(keptCount++, change);
+            }
+        }
+        timerChanges.subList(keptCount, timerChanges.size()).clear();
     }
 
     private void startChunk() {

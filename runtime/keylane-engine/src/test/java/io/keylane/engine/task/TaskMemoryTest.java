@@ -38,6 +38,7 @@ class TaskMemoryTest {
 
     private int markerCount;
     private int bufferedCount;
+    private boolean isReadSkipped;
 
     @ParameterizedTest
     @ValueSource(strings = {"read", "clear"})
@@ -194,6 +195,72 @@ class TaskMemoryTest {
         assertThat(failure.offset()).isEqualTo(6);
         assertThat(failure.message()).contains("half of the worker's heap");
         assertThat(scenario.outputs).isEmpty();
+    }
+
+    @Test
+    void clearsCollectionWhoseReadHasExceededHeap() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        IntStream.range(0, 6).forEach(index -> scenario.sendEvent("large", 0, "put 100 1000 " + 100 * index));
+        scenario.commitInput();
+        List.of("read-unless-skipped", "clear", "read").forEach(command -> scenario.sendEvent("large", 0, command));
+        assertThat(scenario.runUntilFailure().offset()).isEqualTo(6);
+        assertThat(scenario.readStoredEntries()).hasSize(600);
+
+        isReadSkipped = true;
+        scenario.cluster.startAttempt(1);
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("size 0");
+        assertThat(scenario.readStoredEntries()).isEmpty();
+    }
+
+    @Test
+    void commitsNoPartOfClearWhoseReservationIsRefused() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        String key = "x".repeat(200);
+        for (int index = 0; index < 5; index++) {
+            scenario.sendEvent(key, 0, "put 200 1 " + 200 * index);
+            scenario.commitInput();
+        }
+        scenario.sendEvent("large", 0, "put 1 200000");
+        scenario.sendEvent(key, 0, "clear");
+
+        assertThat(scenario.runUntilFailure().message()).contains("together exceed");
+        assertThat(scenario.readStoredEntries()).hasSize(1000);
+
+        scenario.cluster.startAttempt(1);
+        scenario.commitInput();
+        assertThat(scenario.readStoredEntries()).hasSize(1);
+    }
+
+    @Test
+    void emptiesCacheForLargeRecord() {
+        long heapBytes = 64L * MEBIBYTE;
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, heapBytes));
+        IntStream.range(0, 4000).forEach(key -> scenario.sendEvent("key " + key, 0, "put 1 1000"));
+        scenario.commitInput();
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+        Gauge cacheBytes = getCacheGauge(scenario);
+        assertThat(cacheBytes.value()).isGreaterThan(3.0 * MEBIBYTE);
+
+        // Output needs a reservation too, and adds nothing to the cache.
+        scenario.sendEvent("large", 0, "emit 9 " + MEBIBYTE);
+        scenario.commitInput();
+
+        assertThat(cacheBytes.value()).isLessThan((double) MEBIBYTE);
+    }
+
+    /** The first case exceeds the limit on entries if each call counts, and the second that of a record's bytes. */
+    @ParameterizedTest
+    @CsvSource({"1,20000,0", "4096,20000,16000"})
+    void countsRepeatedTimerChangeOnce(long heapMebibytes, int repeatCount, int tagLength) {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, heapMebibytes * MEBIBYTE));
+        scenario.sendEvent("key", 0, "repeat-timers %d %d".formatted(repeatCount, tagLength));
+        scenario.sendEvent("key", 10, "marker");
+
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("timer 1", "timer 3");
     }
 
     @Test
@@ -618,6 +685,17 @@ class TaskMemoryTest {
                     IntStream.range(0, Integer.parseInt(words.get(1)))
                             .forEach(index -> context.setTimer(1000, index + padding));
                 };
+            case "repeat-timers" ->
+                context -> {
+                    String tag = "x".repeat(Integer.parseInt(words.get(2)));
+                    context.setTimer(1, tag);
+                    context.setTimer(2, tag);
+                    context.deleteTimer(3, tag);
+                    context.deleteTimer(2, tag);
+                    IntStream.range(0, Integer.parseInt(words.get(1))).forEach(index -> context.setTimer(3, tag));
+                };
+            case "read-unless-skipped" ->
+                isReadSkipped ? context -> {} : processCommand(new Event(event.key(), 0, "read"), reader);
             case "clear" -> context -> context.clear(MAP);
             default -> context -> markerCount += context.isSpeculative() ? 0 : 1;
         };
