@@ -23,6 +23,7 @@ class SlowKeyScenarioTest {
     private static final Duration CALL_TIME = Duration.ofMillis(200);
 
     private final CustomJobCluster cluster = new CustomJobCluster(new CallingFunction(), 2, StorageSettings.DEFAULT);
+    private Duration callTime = CALL_TIME;
 
     @ParameterizedTest(name = "workerCount={0} slowKey={1}")
     @CsvSource({"1,slow-a", "1,slow-b", "2,slow-a", "2,slow-b", "2,slow-c"})
@@ -94,6 +95,25 @@ class SlowKeyScenarioTest {
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(expectedAttempt);
     }
 
+    /** The hot key's queue empties in each epoch, so each epoch begins with calls whose rate is not measured yet. */
+    @ParameterizedTest(name = "workerCount={0}")
+    @ValueSource(ints = {1, 2})
+    void drainsBacklogOfChainedJobWhoseHotKeyMakesFastCalls(int workerCount) {
+        callTime = Duration.ofNanos(200_000);
+        cluster.chainedFunction = new CallingFunction();
+        appendRecords(cluster.input, 60_000, "slow");
+        startWorkers(workerCount);
+
+        cluster.runUntil(() -> cluster.input.countUnreadOffsets() < 60_000);
+        long startNanos = cluster.simulation.getNanos();
+        cluster.runUntil(() -> cluster.countCommittedRecords() == 60_000);
+
+        assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos))
+                .as("the time for 3,000 calls")
+                .isLessThan(callTime.multipliedBy(5 * 3000));
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
     /** Gives 5% of the records of each partition to {@code frequentKey}. */
     private static void appendRecords(InputLog<CustomJobCluster.Event> input, int recordCount, String frequentKey) {
         for (int index = 0; index < recordCount; index++) {
@@ -134,7 +154,7 @@ class SlowKeyScenarioTest {
 
         private CompletableFuture<String> startCall(String request) {
             CompletableFuture<String> response = new CompletableFuture<>();
-            cluster.simulation.schedule(CALL_TIME.toNanos(), () -> response.complete(request));
+            cluster.simulation.schedule(callTime.toNanos(), () -> response.complete(request));
             return response;
         }
     }

@@ -39,6 +39,7 @@ public final class FlowController {
     private long limitBytes;
     private long boundBytes = Long.MAX_VALUE;
     private boolean mayHaveSlowKey;
+    private long provisionalRecordCount = Long.MAX_VALUE;
     private long growthLimitBytes;
     private long peakUnfinishedBytes;
 
@@ -114,6 +115,11 @@ public final class FlowController {
         mayHaveSlowKey = isPossible;
     }
 
+    /** Sets a bound that rests on no measurement. It leaves the growth limit, so that the limit returns when it ends. */
+    public void setProvisionalLimit(long recordCount) {
+        provisionalRecordCount = recordCount;
+    }
+
     public void recordRound(Round round, long nowNanos) {
         // Otherwise a task without keys would reach the lowest limit, and throttle all senders.
         if (round.finishedCount() == 0) {
@@ -150,7 +156,7 @@ public final class FlowController {
     public void updateLimit(long unfinishedBytes, long queueRecordCount) {
         peakUnfinishedBytes = Math.max(peakUnfinishedBytes, unfinishedBytes);
 
-        double queueBytes = Math.max(MIN_QUEUE_BYTES / 2.0, queueRecordCount * getMeanRecordBytes());
+        double queueBytes = computeQueueBytes(queueRecordCount);
         if (recentRoundNanos > drainTimeNanos) {
             queueBytes = Math.min(
                     queueBytes,
@@ -159,7 +165,12 @@ public final class FlowController {
         double memoryBytes = Math.min((double) maxBytes, epochBytes / effectBytesPerInputByte);
         boundBytes = (long) Math.max(1, Math.min(memoryBytes, queueBytes));
         growthLimitBytes = Math.min(growthLimitBytes, Math.max(initialBytes, 2 * boundBytes));
+        boundBytes = Math.min(boundBytes, (long) computeQueueBytes(provisionalRecordCount));
         limitBytes = Math.min(boundBytes, growthLimitBytes);
+    }
+
+    private double computeQueueBytes(long recordCount) {
+        return Math.max(MIN_QUEUE_BYTES / 2.0, recordCount * getMeanRecordBytes());
     }
 
     /**

@@ -35,7 +35,12 @@ public final class KeyMonitor {
 
     /** Returns how many unfinished records one flow may have without a slow key's queue exceeding its bound. */
     public long computeRecordLimit(int flowIndex) {
-        return slowKeys.computeRecordLimit(flowIndex);
+        return slowKeys.computeRecordLimit(flowIndex, false);
+    }
+
+    /** Returns that limit if each call that is not measured yet turns out to be slow. */
+    public long computeProvisionalRecordLimit(int flowIndex) {
+        return slowKeys.computeRecordLimit(flowIndex, true);
     }
 
     /** Renews the reports if they are a second old. */

@@ -97,8 +97,12 @@ final class SlowKeys {
         }
     }
 
-    /** Returns how many unfinished records one flow may have without a queue exceeding its bound. */
-    long computeRecordLimit(int flowIndex) {
+    /**
+     * Returns how many unfinished records one flow may have without a queue exceeding its bound.
+     *
+     * @param presumesSlowCalls whether a key's first calls count as slow, instead of by their duration so far
+     */
+    long computeRecordLimit(int flowIndex, boolean presumesSlowCalls) {
         if (waitsByQueue.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -110,8 +114,10 @@ final class SlowKeys {
                     && (entry.getValue().size() >= MIN_WAIT_COUNT
                             || entry.getValue().getLast().isCall())) {
                 double share = computeShare(queue, entry.getValue().getFirst());
-                limit = Math.min(
-                        limit, computeLimit(queue.getLength(), computeMaxLength(queue, entry.getValue()), share));
+                double maxLength = presumesSlowCalls && entry.getValue().size() < MIN_WAIT_COUNT
+                        ? computeMinLength(queue, entry.getValue())
+                        : computeMaxLength(queue, entry.getValue());
+                limit = Math.min(limit, computeLimit(queue.getLength(), maxLength, share));
             }
         }
         return (long) limit;
@@ -203,11 +209,14 @@ final class SlowKeys {
     }
 
     private double computeMaxLength(KeyQueue queue, ArrayDeque<Wait> waits) {
+        return Math.max(
+                computeMinLength(queue, waits), computeRecordsPerNano(queue, waits.getFirst()) * drainTimeNanos);
+    }
+
+    /** Returns the length that a queue may have at any rate. */
+    private static double computeMinLength(KeyQueue queue, ArrayDeque<Wait> waits) {
         double recordsPerWait = (double) countFinishedRecords(queue, waits.getFirst()) / waits.size();
-        double minLength = recordsPerWait * (waits.getLast().isCall() ? MIN_CALL_COUNT : MIN_ROUND_TRIP_COUNT);
-        return waits.size() < MIN_WAIT_COUNT
-                ? minLength
-                : Math.max(minLength, computeRecordsPerNano(queue, waits.getFirst()) * drainTimeNanos);
+        return recordsPerWait * (waits.getLast().isCall() ? MIN_CALL_COUNT : MIN_ROUND_TRIP_COUNT);
     }
 
     private double computeRecordsPerNano(KeyQueue queue, Wait since) {

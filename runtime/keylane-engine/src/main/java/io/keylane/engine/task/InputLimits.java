@@ -46,6 +46,7 @@ final class InputLimits {
             flow.getLargeWrites().finishRound(parts.epochs.getOpenEpoch().getNumber(), addedEpochBytes);
             controller.setMayHaveSlowKey(
                     flow != parts.flows.getTimerFlow() && flow.hasMadeCalls() && parts.executor.getBlockedCount() > 0);
+            controller.setProvisionalLimit(parts.keyMonitor.computeProvisionalRecordLimit(flowIndex));
             // Timers precede the sources, and so may claim the whole thread.
             flow.finishRound(
                     durationNanos,
