@@ -16,6 +16,22 @@ The pause therefore applies to each segment that is known to be committed. Segme
 
 **Test.** `LogSpaceTest.catchesUpOnlyAsFastAsFlushesFreeDiskSpace`. **Cost.** On a nearly full disk, a catch-up runs at the speed of the flushes. Not measured.
 
-**Open again, intermittently.** At `e80de5d1`, the script failed once on busy cores: after 45 s and three openings of its store, the node had 77 MiB of log, 36 MiB of store and 85 MiB free, and was not current.
-It had passed at `0086a871`, and passed twice at `af326db2`, which does not show that it is fixed. The cause is unknown, and so is whether the node would have recovered later.
-Such a log is above two thirds of the free space, where a node that has had a store failure [counts its disk as full](bug-segments-1-stall-after-full-disks.md); that rule is the first suspect. There is no deterministic test.
+## The paused catch-up was too slow
+
+**Symptom.** At `e80de5d1`, the script failed once on busy cores: after 45 s, the node had 77 MiB of log, 36 MiB of store and 85 MiB free, and was not current. It failed again in 1 of 8 runs on overloaded cores, with a trace of the log's files.
+
+**Wrong guess.** The rule that [counts a disk as full after a store failure](bug-segments-1-stall-after-full-disks.md) was the first suspect. But three openings are the normal count: the store had never failed.
+
+**Cause.** The node was not stuck. It copied one page every 4 to 6 s, for two reasons.
+
+1. A requested flush waits for an epoch on which the replicas agree. A paused catch-up never reaches it, so the flush started after its timeout of 3 s, and the periodic commit followed a second later.
+2. Each shard copies from another peer, so one can fall behind. It then counts each file with a later epoch as unflushed, also those that are only retained for peers. One page was enough to pause the catch-up again.
+
+**Fix.** While segments wait for a flush, the store seals, flushes and commits at once, and the node looks for the result every 100 ms. After such a pause, it deletes all flushed files.
+
+**Rejected.** Counting only each shard's own records: the files would still be held, and so leave a thinner margin for the pages in flight.
+
+**Tests.** `LogSpaceTest.catchesUpOnSmallDiskWithoutWaitingForFlushesOfPeers` takes 1.7 s of simulated time, and 25 s without the immediate flush. `retainsNoFlushedFileAfterSegmentsHaveWaitedForSpace` fails without the second rule.
+The script passed 5 of 5 runs on overloaded cores.
+
+**Cost.** A node that is short of space writes more and smaller runs, and keeps less log for an absent peer. Not measured.

@@ -94,6 +94,51 @@ final class LogSpaceTest {
         assertThat(cluster.getCount("a", "imported.shards")).isZero();
     }
 
+    /** The backlog needs many flushes, and no further epoch arrives at which the replicas could agree on one. */
+    @Test
+    void catchesUpOnSmallDiskWithoutWaitingForFlushesOfPeers() {
+        StorageSettings settings = StorageSettings.DEFAULT.withLog(new StorageSettings.Log(8 << 10, 1 << 30, 1 << 30));
+        cluster = new StorageCluster(
+                4,
+                settings.withRepair(new StorageSettings.Repair(
+                        settings.repair().delayNanos(),
+                        settings.repair().lagNanos(),
+                        settings.repair().timeoutNanos(),
+                        4 << 10,
+                        1 << 20)),
+                RunRepairTest.ProductionStores::new);
+        job = new ModelJob(cluster, 1, 4);
+        job.maxWriteCount = 40;
+        cluster.cutPower("a");
+        job.runEpochs(300);
+        cluster.disks.get("a").setCapacityBytes(100 << 10);
+        cluster.restartNode("a");
+        cluster.reports.clear();
+
+        long startNanos = cluster.simulation.getNanos();
+        cluster.waitUntilHealthy();
+
+        assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos)).isLessThan(Duration.ofSeconds(8));
+        job.verifyNode("a");
+        assertThat(cluster.getCount("a", "imported.shards")).isZero();
+    }
+
+    @Test
+    void retainsNoFlushedFileAfterSegmentsHaveWaitedForSpace() {
+        startJob(StorageSettings.DEFAULT.withLog(new StorageSettings.Log(8 << 10, 1 << 30, 1 << 30)), 4);
+        disk.getStore().setFlushSuspended(true);
+        job.runEpochs(200);
+        long logBytes = Long.MAX_VALUE - disk.getFreeBytes();
+        disk.setCapacityBytes(2 * logBytes);
+        cluster.runFor(2000);
+
+        disk.getStore().setFlushSuspended(false);
+        cluster.runFor(2000);
+
+        assertThat(disk.listFiles()).hasSize(1);
+        job.verifyNode("a");
+    }
+
     @Test
     void replaysLogWithoutObjectsPerSegment() {
         int shardCount = 200;

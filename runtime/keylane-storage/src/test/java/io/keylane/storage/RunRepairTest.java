@@ -31,7 +31,7 @@ final class RunRepairTest {
                     1,
                     REPAIR_BYTES_PER_SECOND));
 
-    private record ProductionStores(SimulatedNode process, SimulatedDisk disk) implements StoreProvider {
+    record ProductionStores(SimulatedNode process, SimulatedDisk disk) implements StoreProvider {
         @Override
         public StateStore openStore() {
             return LsmStateStore.open(

@@ -74,6 +74,11 @@ public interface StateStore extends AutoCloseable {
         requestFlush();
     }
 
+    /** Like {@link #requestFlush(List)}, but waits neither for other replicas nor for the next periodic commit. */
+    default void requestUrgentFlush(List<Long> shards) {
+        requestFlush(shards);
+    }
+
     /** Returns whether the data is so large that only the shards with most lookups have filters in memory. Thread-safe. */
     default boolean isStateOnDevice() {
         return false;

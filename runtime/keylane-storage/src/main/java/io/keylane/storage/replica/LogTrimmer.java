@@ -105,13 +105,17 @@ public final class LogTrimmer {
         }
         isPolling = true;
         nextPollBytes = appendedBytes + settings.fileBytes() / 2;
-        nextPollNanos = context.getNanos() + context.getSettings().repair().lagNanos();
+        StorageSettings.Repair repair = context.getSettings().repair();
+        nextPollNanos = context.getNanos() + (isAwaitingFlush() ? repair.delayNanos() : repair.lagNanos());
         long generation = job.getGeneration();
         List<ShardReplica> unflushedShards = job.getShards().stream()
                 .filter(shard -> shard.state == ShardReplica.State.LIVE && shard.applied.isAfter(shard.durable))
                 .toList();
         context.computeResult(context.getApplyLoop(), () -> readDurablePositions(unflushedShards), positions -> {
             isPolling = false;
+            // A shard that is behind the others counts all files with later epochs as unflushed, also the retained
+            // ones.
+            boolean retainsFiles = hasSpaceForRepair();
             for (int index = 0; index < positions.size(); index++) {
                 if (unflushedShards.get(index).generation <= generation) {
                     unflushedShards.get(index).durable = positions.get(index);
@@ -119,7 +123,7 @@ public final class LogTrimmer {
             }
             suspendLongImports();
             job.releaseSupersededShards();
-            deleteFiles();
+            deleteFiles(retainsFiles ? getRetainedBytes() : 0);
             hasDiscardedSegments = job.getShards().stream().anyMatch(LogTrimmer::hasDiscardedSegments);
             requestFlushes();
         });
@@ -245,7 +249,7 @@ public final class LogTrimmer {
      * A needed file does not hold later ones, because a repair appends older epochs behind the records beyond its gap.
      * The published epoch need not be in the log: the coordinators have committed it, and repeat it after a restart.
      */
-    private void deleteFiles() {
+    private void deleteFiles(long retainedBytes) {
         long weightBytes = getWeightBytes();
         for (LogFile file : log.listDeletableFiles()) {
             if (file.hasUnreadableBytes() && !isDiskFull() && !areShardsServing()) {
@@ -255,7 +259,7 @@ public final class LogTrimmer {
                     || job.getShards().stream().anyMatch(shard -> needsFile(shard, file))) {
                 continue;
             }
-            if (weightBytes - file.getWeightBytes() < getRetainedBytes() && file.getNumber() > lastPurgedFileNumber) {
+            if (weightBytes - file.getWeightBytes() < retainedBytes && file.getNumber() > lastPurgedFileNumber) {
                 return;
             }
             job.getShards().forEach(shard -> shard.getHistory().discardThrough(file.getMaxEpoch()));
@@ -326,7 +330,10 @@ public final class LogTrimmer {
                 storeShards.add(shard.getStoreShard());
             }
         }
-        if (!storeShards.isEmpty()) {
+        if (!storeShards.isEmpty() && isAwaitingFlush()) {
+            // No epoch arrives meanwhile, so the one at which the replicas would flush together is never reached.
+            context.runTask(context.getApplyLoop(), () -> context.getStore().requestUrgentFlush(storeShards));
+        } else if (!storeShards.isEmpty()) {
             context.runTask(context.getApplyLoop(), () -> context.getStore().requestFlush(storeShards));
         }
     }

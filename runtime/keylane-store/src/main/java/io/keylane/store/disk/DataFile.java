@@ -19,6 +19,9 @@ public final class DataFile {
     private static final int OVERWRITE_BYTES = 1 << 20;
     private static final int MAX_UNSYNCED_OVERWRITE_BYTES = 16 << 20;
 
+    /** Java has no error numbers, so a failed write counts as one on a full disk if it lacked this much space to spare. */
+    private static final int FULL_DISK_MARGIN_BYTES = 1 << 20;
+
     private final StoreDisk disk;
     private final ExtentAllocator allocator = new ExtentAllocator();
     private final Map<Long, Long> withheldLengthsByAddress = new TreeMap<>();
@@ -95,10 +98,10 @@ public final class DataFile {
         allocator.freeExtent(address, length);
     }
 
-    /** Returns the free end of the file to the file system, unless it is so small that it will soon be used again. */
+    /** Returns the free end of the file to the file system, unless it is small beside both the file and the free space. */
     public synchronized void truncateFreeSpace() {
         long endAddress = allocator.getEndAddress();
-        if (disk.getDataBytes() > endAddress + endAddress / 8) {
+        if (disk.getDataBytes() > endAddress + Math.min(endAddress / 8, disk.getFreeBytes())) {
             disk.truncateData(endAddress);
         }
     }
@@ -147,7 +150,26 @@ public final class DataFile {
     /** Writes the writer's bytes, padded to whole pages. */
     public void writePages(long address, ByteWriter writer) {
         padToPage(writer);
-        disk.writeData(address, writer.getArray(), 0, writer.getSize());
+        try {
+            disk.writeData(address, writer.getArray(), 0, writer.getSize());
+        } catch (StoreException e) {
+            throw disk.getFreeBytes() - writer.getSize() < FULL_DISK_MARGIN_BYTES
+                    ? StoreException.createDiskFull(e)
+                    : e;
+        }
+    }
+
+    /** Writes the writer's bytes to a new extent, and returns its address. A failure allocates nothing. */
+    public long writeExtent(ByteWriter writer) {
+        int length = writer.getSize();
+        long address = allocateExtent(length);
+        try {
+            writePages(address, writer);
+        } catch (StoreException e) {
+            freeExtent(address, length);
+            throw e;
+        }
+        return address;
     }
 
     /** Passes each range of {@code batch} to {@code handler}, in any order. */

@@ -228,6 +228,11 @@ public final class FileStoreDisk implements StoreDisk {
     }
 
     @Override
+    public long getFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
     public void truncateData(long length) {
         try {
             writeChannel.truncate(length);

@@ -37,6 +37,11 @@ public interface StoreDisk extends AutoCloseable {
 
     long getDataBytes();
 
+    /** Returns the free space of the file system. */
+    default long getFreeBytes() {
+        return Long.MAX_VALUE;
+    }
+
     void truncateData(long length);
 
     /** Returns the copies of the manifest that exist and can be read. */

@@ -53,6 +53,7 @@ final class Committer implements BackgroundTask {
     private long committedChangeCount;
     private long nextSyncNanos = NEVER;
     private int syncCount;
+    private volatile int manifestBytes;
 
     Committer(StoreContext context) {
         this.context = context;
@@ -91,6 +92,11 @@ final class Committer implements BackgroundTask {
     /** The caller holds the lock. */
     void waitForCommit() {
         lock.waitUntil(startCommit());
+    }
+
+    /** Returns the size of the last manifest. Needs no lock. */
+    int getManifestBytes() {
+        return manifestBytes;
     }
 
     private void scheduleSync() {
@@ -142,8 +148,10 @@ final class Committer implements BackgroundTask {
         }
         Manifest manifest = new Manifest(
                 context.hasher().seed(), states.stream().map(ShardState::entry).toList(), imports);
+        byte[] encodedManifest = manifest.encode();
+        manifestBytes = encodedManifest.length;
         context.disk().syncData();
-        context.disk().replaceManifest(manifest.encode());
+        context.disk().replaceManifest(encodedManifest);
         context.runs().releaseRuns(releasedRuns);
         if (manifest.shards().stream().noneMatch(Manifest.ShardEntry::hasUnopenedRun)) {
             context.file().releaseWithheldSpace();

@@ -38,7 +38,9 @@ final class CompactionPolicy {
         /** The runs have mostly expired, so the merge writes little. */
         EXPIRY,
         SPACE,
-        RUN_COUNT
+        RUN_COUNT,
+        /** One run moves to lower addresses, so that the data file can shrink. */
+        RELOCATION
     }
 
     /** A merge of the runs {@code [start, end)}. */
@@ -130,21 +132,39 @@ final class CompactionPolicy {
 
     /** Returns whether expired entries, and the entries that tombstones hide, take too much of the space. */
     static boolean hasExcessGarbage(List<RunStatistics> runs, long watermark) {
-        if (runs.isEmpty()) {
-            return false;
-        }
+        return !runs.isEmpty() && estimateGarbageBytes(runs, watermark) >= MAX_GARBAGE_FRACTION * sumDataBytes(runs);
+    }
+
+    private static double estimateGarbageBytes(List<RunStatistics> runs, long watermark) {
         RunStatistics oldest = runs.get(runs.size() - 1);
         double bytesPerEntry = (double) oldest.dataBytes() / oldest.entryCount();
         double garbageBytes = 0;
         for (RunStatistics run : runs) {
             garbageBytes += run.estimateExpiredBytes(watermark) + run.tombstoneCount() * bytesPerEntry;
         }
-        return garbageBytes >= MAX_GARBAGE_FRACTION * sumDataBytes(runs);
+        return garbageBytes;
+    }
+
+    /** Returns whether a merge of all runs frees enough to be due where disk space is scarce. */
+    static boolean hasReclaimableOverwrites(List<RunStatistics> runs) {
+        return runs.size() > 1 && 3 * sumOverwrittenBytes(runs) >= sumDataBytes(runs);
+    }
+
+    /** Errs on the low side, because a merge that fails is only repeated later, and one that never starts frees nothing. */
+    static long estimateOutputBytes(List<RunStatistics> inputs, long watermark) {
+        return inputs.isEmpty()
+                ? 0
+                : sumDataBytes(inputs)
+                        - sumOverwrittenBytes(inputs.subList(0, inputs.size() - 1))
+                        - (long) estimateGarbageBytes(inputs, watermark);
+    }
+
+    private static long sumOverwrittenBytes(List<RunStatistics> runs) {
+        return runs.stream().mapToLong(RunStatistics::overwrittenBytes).sum();
     }
 
     private static boolean hasExcessOverwrites(List<RunStatistics> runs) {
-        return runs.size() >= MIN_SPACE_MERGE_RUN_COUNT
-                && 2 * runs.stream().mapToLong(RunStatistics::overwrittenBytes).sum() >= sumDataBytes(runs);
+        return runs.size() >= MIN_SPACE_MERGE_RUN_COUNT && 2 * sumOverwrittenBytes(runs) >= sumDataBytes(runs);
     }
 
     static long sumDataBytes(List<RunStatistics> runs) {

@@ -6,6 +6,7 @@ import io.keylane.store.RunExchange.Role;
 import io.keylane.store.lsm.CompactionPolicy.Choice;
 import io.keylane.store.lsm.CompactionPolicy.Purpose;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunStatistics;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Shards grow at the same rate, so many merges become due together. Small merges therefore run one at a time, which
  * leaves the other cores to reads, unless a shard has {@code URGENT_RUN_COUNT} runs. Below that count, a consumer first
  * waits for the producer's merged run.
+ *
+ * <p>A merge that does not fit on the disk is postponed, because a store that has stopped cannot trim the node's log.
  */
 final class Compactor {
 
@@ -30,11 +34,14 @@ final class Compactor {
 
     private static final Duration MAX_STEP_LAG = Duration.ofMillis(10);
 
-    record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, boolean isLarge, boolean isPurge) {}
+    private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofSeconds(10);
+
+    record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, boolean isLarge, boolean isPurge, Purpose purpose) {}
 
     private final StoreContext context;
     private final StoreLock lock;
     private final Committer committer;
+    private final MergeSpace space;
     private final int threadCount;
     private final Set<Shard> candidates = new LinkedHashSet<>();
     private final Set<Shard> urgentCandidates = new LinkedHashSet<>();
@@ -43,10 +50,12 @@ final class Compactor {
     private final Pacer largeMergePacer = new Pacer(MAX_STEP_LAG);
     private int smallMergeCount;
     private int largeMergeCount;
+    private boolean hasPostponedMerge;
 
     Compactor(StoreContext context, Committer committer) {
         this.context = context;
         this.committer = committer;
+        space = new MergeSpace(context, committer);
         threadCount = context.getSizes().mergeThreadCount();
         lock = context.lock();
     }
@@ -57,7 +66,7 @@ final class Compactor {
             shard.isFullMergeRequested = false;
             shard.purgeCount++;
         }
-        if (waitsForCopy(shard) && listChoices(shard).anyMatch(choice -> choice.purpose() != Purpose.EXPIRY)) {
+        if (waitsForCopy(shard) && listChoices(shard).anyMatch(choice -> !isAlwaysLocal(choice))) {
             waitingShards.add(shard);
         } else {
             waitingShards.remove(shard);
@@ -68,6 +77,43 @@ final class Compactor {
                 urgentCandidates.add(shard);
             }
         }
+    }
+
+    /** Measures the disk space, and queues the merges that depend on it. Called periodically, without the lock. */
+    void updateSpace() {
+        space.measureSpace();
+        try (var unused = lock.acquire()) {
+            if (hasPostponedMerge || space.isScarce() || space.hasExcessFreeExtents()) {
+                hasPostponedMerge = false;
+                context.shards().listShards().forEach(this::addCandidate);
+            }
+        }
+    }
+
+    /** Follows a merge of the shard that has filled the disk. Returns false if the store cannot continue without it. */
+    boolean tryPostponeMerge(Merge merge) {
+        try (var unused = lock.acquire()) {
+            merge.shard().mergeRetryNanos = context.runtime().getNanos() + FULL_DISK_RETRY_DELAY.toNanos();
+            return !merge.isPurge() && !isMergeAwaited(merge.shard());
+        }
+    }
+
+    /** A purge, restore or flush that waits for a merge must report a full disk instead of waiting silently. */
+    private static boolean isMergeAwaited(Shard shard) {
+        return shard.isFullMergeRequested
+                || shard.isRestore
+                || shard.view.runs().length >= CompactionPolicy.MAX_RUN_COUNT;
+    }
+
+    private boolean admitMerge(Shard shard, Choice choice) {
+        List<RunStatistics> inputs =
+                selectInputs(shard, choice).stream().map(Run::getStatistics).toList();
+        boolean isAdmitted = isMergeAwaited(shard)
+                || (shard.mergeRetryNanos <= context.runtime().getNanos()
+                        && space.hasSpaceFor(
+                                CompactionPolicy.estimateOutputBytes(inputs, shard.flushedPosition.watermark())));
+        hasPostponedMerge |= !isAdmitted;
+        return isAdmitted;
     }
 
     /** The caller holds the lock, as for the next two methods. */
@@ -140,6 +186,7 @@ final class Compactor {
     /** Returns null if the next candidate no longer needs a merge. {@link #endMerge} must follow any other result. */
     @Nullable
     Merge beginNextMerge() {
+        space.measureSpace();
         try (var unused = lock.acquire()) {
             if (!canBeginMerge()) {
                 return null;
@@ -161,17 +208,21 @@ final class Compactor {
         addCandidate(shard);
     }
 
-    /** A consumer removes expired runs itself, because there is nearly nothing to copy. */
+    /** A consumer removes expired runs itself, because there is nearly nothing to copy, and only it knows its addresses. */
+    private static boolean isAlwaysLocal(Choice choice) {
+        return choice.purpose() == Purpose.EXPIRY || choice.purpose() == Purpose.RELOCATION;
+    }
+
     private Optional<Choice> chooseLocalMerge(Shard shard) {
         int runCount = shard.view.runs().length;
         return listChoices(shard)
-                .filter(choice -> choice.purpose() == Purpose.EXPIRY || !waitsForCopy(shard))
+                .filter(choice -> isAlwaysLocal(choice) || !waitsForCopy(shard))
                 .filter(choice -> !(shard.isRarelyRead && CompactionPolicy.canDeferMerge(choice, runCount)))
                 .filter(choice -> largeMergeCount < threadCount - 1 || !isLarge(selectInputs(shard, choice)))
                 .findFirst();
     }
 
-    /** Returns the due merges whose inputs are idle. */
+    /** Returns the due merges whose inputs are idle and whose output fits. */
     private Stream<Choice> listChoices(Shard shard) {
         if (shard.isDeleted || shard.corruption != null) {
             return Stream.empty();
@@ -183,12 +234,26 @@ final class Compactor {
                 .listChoices(CompactionPolicy.getStatistics(runs), shard.flushedPosition.watermark()).stream()
                         .filter(choice -> choice.end() <= barrierIndex
                                 || (choice.start() >= barrierIndex && choice.purpose() == Purpose.EXPIRY));
+        if (!shard.isRestore && (space.isScarce() || space.hasExcessFreeExtents())) {
+            choices = Stream.concat(choices, listSpaceSavingChoices(runs));
+        }
         if (shard.isFullMergeRequested) {
             choices = Stream.concat(
                     Stream.of(new Choice(0, runs.length, Purpose.SPACE)),
                     choices.filter(choice -> runs.length >= URGENT_RUN_COUNT && !shard.isRestore));
         }
-        return choices.filter(choice -> Collections.disjoint(shard.compactingRuns, selectInputs(shard, choice)));
+        return choices.filter(choice -> Collections.disjoint(shard.compactingRuns, selectInputs(shard, choice)))
+                .filter(choice -> admitMerge(shard, choice));
+    }
+
+    /** These ignore the {@link MergeBarrier}: a longer repair of the absent replica is better than a full disk here. */
+    private Stream<Choice> listSpaceSavingChoices(Run[] runs) {
+        if (space.isScarce() && CompactionPolicy.hasReclaimableOverwrites(CompactionPolicy.getStatistics(runs))) {
+            return Stream.of(new Choice(0, runs.length, Purpose.SPACE));
+        }
+        return IntStream.range(0, runs.length)
+                .filter(index -> space.needsRelocation(runs[index]))
+                .mapToObj(index -> new Choice(index, index + 1, Purpose.RELOCATION));
     }
 
     private static List<Run> selectInputs(Shard shard, Choice choice) {
@@ -210,7 +275,8 @@ final class Compactor {
         boolean isLarge = isLarge(inputs);
         largeMergeCount += isLarge ? 1 : 0;
         smallMergeCount += isLarge ? 0 : 1;
-        return new Merge(shard, inputs, Arrays.copyOfRange(runs, choice.end(), runs.length), isLarge, isPurge);
+        return new Merge(
+                shard, inputs, Arrays.copyOfRange(runs, choice.end(), runs.length), isLarge, isPurge, choice.purpose());
     }
 
     void installOutput(Merge merge, @Nullable Run output) {
@@ -221,6 +287,9 @@ final class Compactor {
                 if (output != null) {
                     output.setEndCheckpoint(end);
                     output.raiseReclaimedExpiry(inputs.get(0).getReclaimedExpiry());
+                    if (merge.purpose() == Purpose.RELOCATION) {
+                        output.markRelocated();
+                    }
                 }
                 merge.shard().view = merge.shard().view.replaceRuns(inputs, output);
                 // The merge may have taken only some runs of an import.
@@ -228,6 +297,9 @@ final class Compactor {
                 merge.shard().extendNewestRun();
                 merge.shard().purgeCount += merge.isPurge() ? 1 : 0;
                 committer.recordChange(inputs);
+                if (space.isScarce()) {
+                    committer.requestCommit();
+                }
                 context.requestMetadata(merge.shard(), output);
                 return;
             }

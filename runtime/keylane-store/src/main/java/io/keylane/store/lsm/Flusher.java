@@ -46,6 +46,21 @@ final class Flusher {
         }
     }
 
+    /** As {@link #requestFlush()}, for {@code shards}. One whose last seal is not durable yet gets no further one. */
+    void requestFlush(List<Shard> shards) {
+        try (var unused = lock.acquire()) {
+            for (Shard shard : shards) {
+                if (shard.sealedPosition.equals(shard.durablePosition)) {
+                    writeBuffer.sealMemtable(shard);
+                } else {
+                    writeBuffer.getFlushQueue().stopWaiting(shard);
+                }
+            }
+            isCommitRequested = true;
+            requestCommitIfFlushed();
+        }
+    }
+
     private void requestCommitIfFlushed() {
         if (isCommitRequested && writeBuffer.getFlushQueue().getQueuedCount() == 0) {
             isCommitRequested = false;

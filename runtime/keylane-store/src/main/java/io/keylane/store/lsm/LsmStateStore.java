@@ -130,7 +130,7 @@ public final class LsmStateStore implements StateStore {
         }
         threads.startTask("purge", purger);
         threads.startTask("commit", committer);
-        threads.startTask("maintenance", new Maintenance(context, writeBuffer));
+        threads.startTask("maintenance", new Maintenance(context, writeBuffer, compactor));
     }
 
     private void registerGauges() {
@@ -273,6 +273,14 @@ public final class LsmStateStore implements StateStore {
                     .filter(shard -> shard.sealedPosition.equals(shard.durablePosition))
                     .forEach(writeBuffer::requestSeal);
         }
+    }
+
+    @Override
+    public void requestUrgentFlush(List<Long> shardIds) {
+        flusher.requestFlush(shardIds.stream()
+                .map(shards::findShard)
+                .filter(Objects::nonNull)
+                .toList());
     }
 
     @Override

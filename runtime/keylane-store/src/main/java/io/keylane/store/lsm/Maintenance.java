@@ -5,16 +5,18 @@ import io.keylane.store.run.RunStatistics;
 import java.util.Arrays;
 import java.util.List;
 
-/** The periodic work that no write triggers: expiry in shards that get few writes, metadata memory, and the file's end. */
+/** The periodic work that no write triggers: expiry in shards that get few writes, metadata memory, and disk space. */
 final class Maintenance implements BackgroundTask {
     private static final int SYNC_INTERVALS_PER_ROUND = 4;
 
     private final StoreContext context;
     private final StoreLock lock;
     private final WriteBuffer writeBuffer;
+    private final Compactor compactor;
     private volatile long dueNanos = NOW;
 
-    Maintenance(StoreContext context, WriteBuffer writeBuffer) {
+    Maintenance(StoreContext context, WriteBuffer writeBuffer, Compactor compactor) {
+        this.compactor = compactor;
         this.context = context;
         this.writeBuffer = writeBuffer;
         lock = context.lock();
@@ -35,6 +37,7 @@ final class Maintenance implements BackgroundTask {
 
         context.runs().evictUnusedIndexes();
         context.file().truncateFreeSpace();
+        compactor.updateSpace();
         if (context.budget().exceedsPageCache(context.runs().getDataBytes())) {
             try (var unused = lock.acquire()) {
                 context.shards().listShards().forEach(writeBuffer::startCachingIfOftenRead);

@@ -55,12 +55,16 @@ final class MergeTask implements BackgroundTask {
                     continueVerification(merge, verification);
                 }
             } catch (StoreException e) {
-                if (!e.isCorruption()) {
+                if (e.isCorruption()) {
+                    LOG.error("Compaction found damaged data in shard={}", merge.shard().id, e);
+                    merge.shard().corruption = e;
+                } else if (e.isDiskFull() && compactor.tryPostponeMerge(merge)) {
+                    LOG.warn("Postponed a merge of shard={}: {}", merge.shard().id, e.getMessage());
+                } else {
                     throw e;
                 }
-                LOG.error("Compaction found damaged data in shard={}", merge.shard().id, e);
-                merge.shard().corruption = e;
                 endMerge(merge);
+                context.file().truncateFreeSpace();
             }
         }
     }

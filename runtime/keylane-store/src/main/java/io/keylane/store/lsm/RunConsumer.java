@@ -170,11 +170,12 @@ final class RunConsumer {
             try {
                 copyParts(query, page);
             } catch (StoreException exception) {
-                if (!exception.isCorruption()) {
+                if (!exception.isCorruption() && !exception.isDiskFull()) {
                     throw exception;
                 }
                 LOG.warn("Refused another replica's run of shard={}: {}", query.shard(), exception.getMessage());
                 abandonCopies(query.shard());
+                context.file().truncateFreeSpace();
             }
         }
     }

@@ -27,6 +27,7 @@ final class RunRegistry {
     private final ReadEpochs readEpochs;
     private final AtomicLong directoryBytes = new AtomicLong();
     private final AtomicLong dataBytes = new AtomicLong();
+    private final AtomicLong overwrittenBytes = new AtomicLong();
     private final Set<Run> allocatedRuns = ConcurrentHashMap.newKeySet();
     private volatile long interleavedFilterBytes;
 
@@ -63,6 +64,7 @@ final class RunRegistry {
 
     private void addToTotals(Run run, int sign) {
         dataBytes.addAndGet(sign * run.getStatistics().dataBytes());
+        overwrittenBytes.addAndGet(sign * run.getStatistics().overwrittenBytes());
         directoryBytes.addAndGet(sign * run.getDirectoryMemoryBytes());
     }
 
@@ -115,6 +117,10 @@ final class RunRegistry {
 
     long getDataBytes() {
         return dataBytes.get();
+    }
+
+    long getOverwrittenBytes() {
+        return overwrittenBytes.get();
     }
 
     long getOffHeapFilterBytes() {

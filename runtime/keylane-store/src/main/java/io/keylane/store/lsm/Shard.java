@@ -55,6 +55,9 @@ final class Shard {
     /** Whether this is the shard of a {@link RunRewrite}. */
     boolean isRestore;
 
+    /** After a merge that did not fit, the time before which no other one starts. */
+    long mergeRetryNanos = Long.MIN_VALUE;
+
     /** See {@link MergeBarrier}. */
     long mergeBarrierEpoch = NO_EPOCH;
 

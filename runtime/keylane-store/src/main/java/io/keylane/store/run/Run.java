@@ -42,6 +42,11 @@ public final class Run {
     /** Changes hold the lock of the store, and the manifest records it. */
     private volatile long reclaimedExpiry = Long.MIN_VALUE;
 
+    /** The lock of the store guards this. */
+    private boolean isRelocated;
+
+    private final long endAddress;
+
     final RunDirectory directory;
     final DataFile file;
     final IndexCache indexes;
@@ -72,6 +77,10 @@ public final class Run {
             }
         }
         slices = Arrays.stream(slicesByClass).filter(Objects::nonNull).toList();
+        endAddress = listExtents().stream()
+                .mapToLong(extent -> extent.address + extent.byteCount)
+                .max()
+                .orElseThrow();
     }
 
     /** Writes the directory of a new run, whose sections have {@code filters} in memory. {@code buffer} is empty. */
@@ -87,8 +96,7 @@ public final class Run {
         Checksums.appendChecksum(buffer, 0, salt);
         int directoryBytes = buffer.getSize();
         buffer.writeBytes(smallFilters.getArray(), 0, smallFilters.getSize());
-        RunReference reference = new RunReference(file.allocateExtent(buffer.getSize()), directoryBytes, salt);
-        file.writePages(reference.address(), buffer);
+        RunReference reference = new RunReference(file.writeExtent(buffer), directoryBytes, salt);
         Run run = new Run(file, indexes, reference, directory);
         for (int number = 0; number < filters.size(); number++) {
             run.sections[number].setFilter(filters.get(number));
@@ -118,6 +126,20 @@ public final class Run {
                 .filter(Section.Layout::hasOwnExtent)
                 .forEach(section -> extents.add(new Extent(section.address(), section.getDiskBytes())));
         return extents;
+    }
+
+    /** Returns the size that the data file must have for this run. */
+    public long getEndAddress() {
+        return endAddress;
+    }
+
+    /** Returns whether the run was written to lower its address. Another attempt might not succeed either. */
+    public boolean isRelocated() {
+        return isRelocated;
+    }
+
+    public void markRelocated() {
+        isRelocated = true;
     }
 
     public RunReference getReference() {

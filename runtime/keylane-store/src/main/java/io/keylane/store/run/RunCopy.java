@@ -117,11 +117,9 @@ public final class RunCopy {
 
     /** Writes {@code part} to a new extent, and returns its address. */
     public long writePart(byte[] part) {
-        long address = file.allocateExtent(part.length);
         buffer.truncate(0);
         buffer.writeBytes(part);
-        file.writePages(address, buffer);
-        return address;
+        return file.writeExtent(buffer);
     }
 
     /** Requires a complete copy. */

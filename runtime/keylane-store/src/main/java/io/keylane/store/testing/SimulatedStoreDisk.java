@@ -21,6 +21,7 @@ public final class SimulatedStoreDisk implements StoreDisk {
     private List<byte[]> manifests = List.of();
     private Runnable operationObserver = () -> {};
     private long remainingOperationCount = Long.MAX_VALUE;
+    private long capacityBytes = Long.MAX_VALUE;
     private long readCount;
     private long manifestCount;
     private boolean hasInjectedDamage;
@@ -28,6 +29,16 @@ public final class SimulatedStoreDisk implements StoreDisk {
     /** Makes all changing operations fail after {@code operationCount} more. */
     public synchronized void failAfter(long operationCount) {
         remainingOperationCount = operationCount;
+    }
+
+    /** Limits the size of the data file. A write beyond it takes the remaining space, and fails. */
+    public synchronized void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    @Override
+    public synchronized long getFreeBytes() {
+        return Math.max(0, capacityBytes - length);
     }
 
     /** Returns what a power loss would leave now. */
@@ -94,10 +105,14 @@ public final class SimulatedStoreDisk implements StoreDisk {
     @Override
     public synchronized void writeData(long address, byte[] source, int offset, int count) {
         countOperation();
-        length = Math.max(length, (int) address + count);
+        long maxLength = Math.max(length, capacityBytes);
+        length = (int) Math.min(maxLength, Math.max(length, address + count));
         if (length > data.length) {
             data = Arrays.copyOf(data, 2 * length);
             syncedData = Arrays.copyOf(syncedData, 2 * length);
+        }
+        if (address + count > maxLength) {
+            throw new StoreException("No space left on device", false, null);
         }
         System.arraycopy(source, offset, data, (int) address, count);
         unsyncedWrites.add(new Write((int) address, Arrays.copyOfRange(source, offset, offset + count)));
