@@ -209,6 +209,7 @@ public final class ClusterClient {
         parameters.putAll(Map.of("job", location.job(), "instance", location.jobInstanceId()));
         parameters.putAll(
                 Map.of("host", location.host(), "path", location.path(), "directory-id", location.directoryId()));
+        parameters.put("security-directory", location.securityDirectory());
         String path = isRegistered ? "/savepoints" : "/savepoints/forget";
         retryRequest(() -> {
             if (!client.postJson(findLeaderAddress(), path, parameters, Boolean.class)) {

@@ -9,14 +9,26 @@ import io.keylane.protocol.CheckpointId;
  * @param path the absolute path on {@code host}
  * @param jobInstanceId with {@code checkpoint}, identifies the savepoint on any machine
  * @param directoryId equal on all machines that share the directory, and different for a copy; empty if unknown
+ * @param securityDirectory that of the command, which tells a local cluster from its copies; empty if unknown
  */
 public record SavepointLocation(
-        String job, String host, String path, String jobInstanceId, CheckpointId checkpoint, String directoryId) {
+        String job,
+        String host,
+        String path,
+        String jobInstanceId,
+        CheckpointId checkpoint,
+        String directoryId,
+        String securityDirectory) {
     /** Stands for the savepoints of any job that a lost log had listed, if no backup has restored its list. */
     public static final SavepointLocation UNLISTED = new SavepointLocation("", "", "", "", CheckpointId.INITIAL);
 
     public SavepointLocation(String job, String host, String path, String jobInstanceId, CheckpointId checkpoint) {
         this(job, host, path, jobInstanceId, checkpoint, "");
+    }
+
+    public SavepointLocation(
+            String job, String host, String path, String jobInstanceId, CheckpointId checkpoint, String directoryId) {
+        this(job, host, path, jobInstanceId, checkpoint, directoryId, "");
     }
 
     public boolean hasSameSavepoint(SavepointLocation other) {

@@ -23,7 +23,7 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** The contents of a security directory. Failures to read it are {@link StartupException}s. Thread-safe. */
 public final class ClusterCredentials {
-    static final String CLUSTER_ID_FILE = "cluster.id";
+    public static final String CLUSTER_ID_FILE = "cluster.id";
     static final String CLUSTER_SECRET_FILE = "cluster.secret";
     static final String ADMIN_TOKEN_FILE = "admin.token";
     static final String MONITOR_TOKEN_FILE = "monitor.token";

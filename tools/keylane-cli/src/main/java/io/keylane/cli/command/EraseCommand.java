@@ -79,7 +79,12 @@ final class EraseCommand implements Callable<Integer> {
             cluster.readManifest().findNodes(Role.STORAGE).forEach(node -> nodeNames.add(node.name()));
         }
         target.runOperation(client -> {
-            var eraser = new StateEraser(client, target.getJobName(), graph, Duration.ofSeconds(timeoutSeconds));
+            var eraser = new StateEraser(
+                    client,
+                    target.getJobName(),
+                    graph,
+                    Duration.ofSeconds(timeoutSeconds),
+                    location -> cluster == null ? List.of() : cluster.listOriginals(location));
             if (!nodeNames.isEmpty()) {
                 eraser.recordStorageNodes(nodeNames);
             }

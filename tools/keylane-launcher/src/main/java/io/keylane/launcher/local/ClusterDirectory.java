@@ -8,6 +8,7 @@ import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.ConfigurationFile;
+import io.keylane.node.security.ClusterCredentials;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -15,11 +16,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The files of a local cluster. Only a node's own data is in its data directory, so that wiping or rewinding that
@@ -120,10 +123,11 @@ public final class ClusterDirectory {
             return manifest;
         }
         boolean isCopy = new ClusterDirectory(formerRoot).hasManifest();
-        return manifest.withNodes(manifest.nodes().stream()
-                .map(node -> node.withFiles(getDataDirectory(node.name()), getLogFile(node.name())))
-                .map(node -> isCopy ? node.withProcess(new ProcessIdentity(0, "")) : node)
-                .toList());
+        return manifest.withFormerDirectory(formerRoot.toFile().getCanonicalPath())
+                .withNodes(manifest.nodes().stream()
+                        .map(node -> node.withFiles(getDataDirectory(node.name()), getLogFile(node.name())))
+                        .map(node -> isCopy ? node.withProcess(new ProcessIdentity(0, "")) : node)
+                        .toList());
     }
 
     /** Makes the settings of {@code nodes} name this directory, if it was copied or moved. Requires the lock. */
@@ -141,6 +145,45 @@ public final class ClusterDirectory {
                 writeSettings(node.name(), settings);
             }
         }
+    }
+
+    /**
+     * Returns the former paths of this directory that still hold the same cluster, and that it has left since a command
+     * ran with {@code securityDirectory}. That is a canonical path; an unknown one counts as the oldest.
+     */
+    List<Path> listOriginalsSince(String securityDirectory) {
+        try {
+            List<Path> roots = Stream.concat(
+                            readManifest().formerDirectories().stream().map(Path::of), Stream.of(root))
+                    .toList();
+            List<Path> originals = new ArrayList<>();
+            for (Path path : roots) {
+                ClusterDirectory other = new ClusterDirectory(path);
+                if (other.getSecurityDirectory().toFile().getCanonicalPath().equals(securityDirectory)) {
+                    originals.clear();
+                }
+                if (!isRoot(path) && mayHaveSameCluster(other)) {
+                    originals.add(path);
+                }
+            }
+            return originals;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** A directory that cannot be read may have it. */
+    private boolean mayHaveSameCluster(ClusterDirectory other) {
+        try {
+            return !Files.notExists(other.getManifestFile())
+                    && Files.mismatch(getClusterIdFile(), other.getClusterIdFile()) < 0;
+        } catch (IOException exception) {
+            return true;
+        }
+    }
+
+    private Path getClusterIdFile() {
+        return getSecurityDirectory().resolve(ClusterCredentials.CLUSTER_ID_FILE);
     }
 
     private boolean isRoot(Path path) throws IOException {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param workingDirectory that of the last start, against which all workers resolve relative paths in job arguments
  * @param jobClassPath that of the last start; it applies to each job that {@code classPathsByJob} lacks
  * @param classPathsByJob what each job last ran, also if it has no workers; absent in version 1
+ * @param formerDirectories the canonical paths from which the directory was copied or moved, oldest first; absent in version 1
  */
 public record ClusterManifest(
         int formatVersion,
@@ -21,11 +23,13 @@ public record ClusterManifest(
         String workingDirectory,
         List<String> jobClassPath,
         Map<String, List<String>> classPathsByJob,
-        List<LocalNode> nodes) {
+        List<LocalNode> nodes,
+        List<String> formerDirectories) {
     static final int FORMAT_VERSION = 2;
 
     public ClusterManifest {
         classPathsByJob = Objects.requireNonNullElse(classPathsByJob, Map.of());
+        formerDirectories = Objects.requireNonNullElse(formerDirectories, List.of());
     }
 
     public List<String> getClassPath(String jobName) {
@@ -49,7 +53,15 @@ public record ClusterManifest(
     }
 
     ClusterManifest withNodes(List<LocalNode> newNodes) {
-        return new ClusterManifest(FORMAT_VERSION, basePort, workingDirectory, jobClassPath, classPathsByJob, newNodes);
+        return new ClusterManifest(
+                FORMAT_VERSION, basePort, workingDirectory, jobClassPath, classPathsByJob, newNodes, formerDirectories);
+    }
+
+    ClusterManifest withFormerDirectory(String directory) {
+        List<String> directories =
+                Stream.concat(formerDirectories.stream(), Stream.of(directory)).toList();
+        return new ClusterManifest(
+                FORMAT_VERSION, basePort, workingDirectory, jobClassPath, classPathsByJob, nodes, directories);
     }
 
     ClusterManifest withoutNodes(List<LocalNode> removedNodes) {
@@ -61,7 +73,8 @@ public record ClusterManifest(
     ClusterManifest withClassPath(String jobName, @Nullable List<String> classPath) {
         Map<String, List<String>> classPaths = new TreeMap<>(classPathsByJob);
         classPaths.compute(jobName, (name, previous) -> classPath);
-        return new ClusterManifest(FORMAT_VERSION, basePort, workingDirectory, jobClassPath, classPaths, nodes);
+        return new ClusterManifest(
+                FORMAT_VERSION, basePort, workingDirectory, jobClassPath, classPaths, nodes, formerDirectories);
     }
 
     ClusterManifest withNode(LocalNode replacement) {

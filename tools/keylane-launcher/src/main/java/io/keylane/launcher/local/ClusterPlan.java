@@ -44,7 +44,8 @@ final class ClusterPlan {
                         System.getProperty("user.dir"),
                         spec.jobClassPath(),
                         previous == null ? Map.of() : previous.classPathsByJob(),
-                        nodes)
+                        nodes,
+                        previous == null ? List.of() : previous.formerDirectories())
                 .withClassPath(selectJobName(spec), spec.jobClassPath());
     }
 

@@ -5,6 +5,7 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.Role;
@@ -49,6 +50,11 @@ public final class LocalCluster {
 
     public ClusterManifest readManifest() {
         return directory.readManifest();
+    }
+
+    /** Returns the clusters of which this one is a copy, and that have listed {@code savepoint} too. */
+    public List<Path> listOriginals(SavepointLocation savepoint) {
+        return directory.listOriginalsSince(savepoint.securityDirectory());
     }
 
     /** Returns the settings that tools need to reach the cluster and to load its job. */

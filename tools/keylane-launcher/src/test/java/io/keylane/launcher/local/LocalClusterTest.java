@@ -15,6 +15,7 @@ import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +96,45 @@ class LocalClusterTest {
         assertThat(relocated.readSettings("storage-0").values())
                 .contains(newRoot.resolve("storage-0").toString())
                 .noneMatch(value -> value.contains(directory.getRoot().toString()));
+    }
+
+    @Test
+    void listsOriginalOnlyForSavepointsFromBeforeCopy(@TempDir Path parent) throws IOException {
+        ClusterDirectory moved = copyCluster(directory, parent.resolve("moved"));
+        Files.delete(directory.getRoot().resolve("cluster.json"));
+        ClusterDirectory copy = copyCluster(moved, parent.resolve("copy"));
+
+        assertThat(copy.listOriginalsSince("")).containsExactly(moved.getRoot());
+        assertThat(listOriginals(copy, directory)).containsExactly(moved.getRoot());
+        assertThat(listOriginals(copy, moved)).containsExactly(moved.getRoot());
+        assertThat(listOriginals(copy, copy)).isEmpty();
+        assertThat(listOriginals(moved, directory)).isEmpty();
+    }
+
+    @Test
+    void listsNoOriginalIfFormerPathHasAnotherCluster(@TempDir Path parent) throws IOException {
+        ClusterDirectory moved = copyCluster(directory, parent.resolve("moved"));
+        ClusterDirectory.deleteRecursively(directory.getRoot());
+        cluster.prepareCluster(SPEC);
+
+        assertThat(listOriginals(moved, directory)).isEmpty();
+    }
+
+    private static List<Path> listOriginals(ClusterDirectory target, ClusterDirectory savepointWriter)
+            throws IOException {
+        return target.listOriginalsSince(
+                savepointWriter.getSecurityDirectory().toFile().getCanonicalPath());
+    }
+
+    /** Also prepares a start of the copy, which rewrites its manifest. */
+    private static ClusterDirectory copyCluster(ClusterDirectory source, Path root) throws IOException {
+        try (var paths = Files.walk(source.getRoot())) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, root.resolve(source.getRoot().relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+        new LocalCluster(new Installation(root), root).prepareCluster(SPEC);
+        return new ClusterDirectory(root.toRealPath());
     }
 
     @Test

@@ -23,10 +23,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -41,9 +44,17 @@ public final class StateEraser {
     private final String jobName;
     private final JobGraph graph;
     private final Duration purgeTimeout;
+    private final Function<SavepointLocation, List<Path>> originalFinder;
     private final ProgressReporter progress = new ProgressReporter("Erasing");
 
-    public StateEraser(ClusterClient client, String jobName, JobGraph graph, Duration purgeTimeout) {
+    /** {@code originalFinder} returns the clusters of which this one is a copy, and that may need a savepoint unchanged. */
+    public StateEraser(
+            ClusterClient client,
+            String jobName,
+            JobGraph graph,
+            Duration purgeTimeout,
+            Function<SavepointLocation, List<Path>> originalFinder) {
+        this.originalFinder = originalFinder;
         this.client = client;
         this.jobName = jobName;
         this.graph = graph;
@@ -154,6 +165,7 @@ public final class StateEraser {
             throws IOException {
         Set<Path> directories = new LinkedHashSet<>(namedSavepoints);
         Set<String> unreachedSavepoints = new LinkedHashSet<>();
+        Map<Path, List<Path>> originalsBySavepoint = new LinkedHashMap<>();
         for (SavepointLocation location : client.listSavepoints(jobName)) {
             if (location.equals(SavepointLocation.UNLISTED)) {
                 failures.add(
@@ -168,7 +180,10 @@ public final class StateEraser {
             } catch (StartupException timeout) {
                 failure = timeout.getMessage();
             }
-            if (failure == null) {
+            List<Path> originals = originalFinder.apply(location);
+            if (failure == null && !originals.isEmpty()) {
+                originalsBySavepoint.put(Path.of(location.path()), originals);
+            } else if (failure == null) {
                 directories.add(Path.of(location.path()));
                 if (!RegisteredSavepoints.isRegisteredDirectory(location)) {
                     failures.add(
@@ -180,6 +195,11 @@ public final class StateEraser {
                 unreachedSavepoints.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
             }
         }
+        originalsBySavepoint.keySet().removeAll(directories);
+        originalsBySavepoint.forEach((savepoint, originals) -> failures.add(
+                ("the savepoint %s, which is unchanged, since it also belongs to %s, of which this cluster is a copy."
+                                + " Name it with --savepoint to rewrite it for both, or run 'keylane savepoint forget' on this cluster")
+                        .formatted(savepoint, originals)));
         Set<Integer> allMatchedIndexes = new HashSet<>();
         for (Path directory : directories) {
             try {

@@ -28,7 +28,8 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
                         toRegisteredPath(directory),
                         jobInstanceId,
                         checkpoint,
-                        readDirectoryId(directory)),
+                        readDirectoryId(directory),
+                        toRegisteredPath(client.getAccess().securityDirectory())),
                 true);
     }
 
