@@ -15,7 +15,7 @@ The first 2,200 seeds found three bugs:
 | 1840 | The job fails although its backup is intact. | The log had lost a placement. The new leader completed a checkpoint before any storage node had reported, so neither the log nor the backup included the other. | Checkpoints and placements wait for the reports of two holders, as attempts already did. | `CoordinatorLossScenarioTest.completesNoCheckpointBeforeHoldersOfBackupHaveReported` |
 | 1740 | A node that holds shards is destroyed. | The log had the decommission mark again, but not yet the job, so the node seemed empty. `cluster decommission` uses the same rule as the simulated operator. | `/cluster` says when its counts may be too low, and the command waits. The simulated operator waits too. | `LostJobScenarioTest.reportsUnknownShardsUntilLostJobIsRestored` |
 
-Seed 2447 of the next 3,000 was an error of the test, which waited for a worker that had been refused.
+Seed 2447 of the next 3,000 was an error of the test, which waited for a worker that had been refused. It then exempted all workers; now it exempts only one that awaits its restart after a refusal whose reason the simulation has checked.
 
 **Cost.** A new leader that reaches fewer than two replicas of shard 0 completes no checkpoint, even if the workers reach them.
 

@@ -21,7 +21,7 @@
 | Sources take turns by the epoch's number | Up to 16 epochs are open, so the records of successive turns would still be in memory together. |
 | Lower windows in the exchange | Each task keeps credit for one record, and local records bypass the windows. |
 
-A model's review of the fix found that a refused `clear`, which ends its scan early, could pass the last check if the removal of overwritten entries then shrank it below 32 MiB. A refusal is now final. That case was not reproduced, and has no test.
+A model's review of the fix found that a refused `clear`, which ends its scan early, could pass the last check if the removal of overwritten entries then shrank it below 32 MiB. A refusal is now final. `WriteSetTest` shows the rule; the case was not reproduced with a job.
 
 **What remains.** The large records of a partition are unknown until one has run. If cheap records precede the burst of each partition, each can cost [its own rollback](bug-known-16-rollback-of-a-burst.md):
 four partitions took three and four restarts in two runs. If one source record causes several such effects that exceed the quarter together, each attempt fails with its offset.

@@ -17,7 +17,7 @@ The first guess was that `hasSpaceForRepair` refused the repair for good. It onl
 A shard needs no file from before the first record that its chain has accepted.
 After a failure of the store, a disk also counts as full while the unflushed log exceeds two thirds of its free space.
 
-**Tests.** `FullDiskRecoveryTest` fails without the periodic check, without either rule for files, and without the rule for a failed flush. The check before a discard has no test of its own.
+**Tests.** `FullDiskRecoveryTest` fails without the periodic check, without either rule for files, and without the rule for a failed flush. `FailedStoreLogTest` fails without the check before a discard.
 On real processes, three full disks recovered in 11 to 13 s in 3 of 3 runs; directly before the fix, 0 of 2 recovered within 70 s.
 The new test also found [a forgotten outbox](bug-outbox-1-staged-outbox-forgotten.md).
 

@@ -20,6 +20,7 @@ public final class WorkerHost extends Host {
     private final CheckedJob job;
     private @Nullable Worker worker;
     private boolean isDestinationReachable = true;
+    private boolean isRefused;
     private MeterRegistry meters = new SimpleMeterRegistry();
 
     WorkerHost(TestCluster cluster, CheckedJob job, String name) {
@@ -31,6 +32,7 @@ public final class WorkerHost extends Host {
 
     @Override
     void startProcess(SimulatedNode node) {
+        isRefused = false;
         meters = new SimpleMeterRegistry();
         ClusterConfiguration configuration = cluster.getConfiguration();
         worker = new Worker(
@@ -51,6 +53,11 @@ public final class WorkerHost extends Host {
     @Override
     boolean canStart() {
         return !job.isSuspended;
+    }
+
+    /** Returns whether the last process has exited after a valid refusal, and awaits its restart. */
+    public boolean isRefused() {
+        return isRefused;
     }
 
     MeterRegistry getMeters() {
@@ -82,6 +89,7 @@ public final class WorkerHost extends Host {
                         "more tasks than its keyGroupCount",
                         job.version > 0 ? "shared arguments differ" : "more tasks");
         kill();
+        isRefused = true;
         cluster.getSimulation().schedule(RESTART_DELAY.toNanos(), this::start);
     }
 }

@@ -3,6 +3,7 @@ package io.keylane.simulation.fault;
 import io.keylane.simulation.cluster.CheckedJob;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.simulation.cluster.WorkerHost;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -38,13 +39,14 @@ public final class LogLoss {
         // The nodes start in any order, so the new leader may hear from a worker before any backup.
         cluster.getHosts().stream().filter(host -> !host.isRunning()).forEach(host -> cluster.getSimulation()
                 .schedule(random.nextLong(MAX_START_DELAY.toNanos()), host::start));
-        cluster.getSimulation().runFor(MAX_START_DELAY);
-        // Only a worker can be refused at its start, and then exits.
         cluster.waitUntil(
                 () -> cluster.getJobs().stream().noneMatch(CheckedJob::isRestoring)
-                        && cluster.getHosts().stream()
-                                .allMatch(host ->
-                                        host.isRunning() || cluster.getWorkers().contains(host)),
+                        && cluster.getHosts().stream().allMatch(LogLoss::hasRestarted),
                 "the jobs are restored");
+    }
+
+    /** Workers for which no key group is left exit after each start, so they may never all run at once. */
+    private static boolean hasRestarted(Host host) {
+        return host.isRunning() || (host instanceof WorkerHost worker && worker.isRefused());
     }
 }
