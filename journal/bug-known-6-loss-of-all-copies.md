@@ -14,7 +14,7 @@ In each case the job stops and names the cause, instead of computing on what is 
 The leader now applies a committed checkpoint, attempt or placement only once one of the three holders has acknowledged its sync. Directives and admin responses come from the applied state, so this one queue delays them all. A snapshot includes the queue, and a follower has none.
 
 **What remains.** The queue also holds the commands of other jobs and the operator's, such as the deletion of a job whose holders are gone. So the wait ends after 3 s, and is omitted until a holder answers again. A loss now takes that outage of all three holders and two lost disks within it.
-A new leader announces the commits of earlier terms before it has renewed their backups, which leaves one sync after each election.
+Elections, stops and imports were [added later](bug-control-2-election-confirms-commit-without-backup.md).
 
 **Failed attempt.** With a wait for each commit, a cut between all coordinators and all storage nodes left one checkpoint per timeout, and `DiagnosisScenarioTest.namesCutOfAllCoordinatorsWhileOutputFlows` failed. Those waits protected nothing. The test then showed that the one remaining wait was blamed on the coordinators' disks, so that finding now gives way to the one about the cut.
 

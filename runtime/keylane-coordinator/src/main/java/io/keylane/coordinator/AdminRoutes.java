@@ -6,6 +6,7 @@ import io.keylane.coordinator.monitoring.DashboardAssets;
 import io.keylane.coordinator.raft.RatisLog;
 import io.keylane.coordinator.state.Change;
 import io.keylane.node.NodeContext;
+import io.keylane.node.admin.AdminHandler;
 import io.keylane.protocol.CheckpointId;
 import java.time.Duration;
 import java.util.List;
@@ -33,14 +34,14 @@ final class AdminRoutes {
 
     void addRoutes() {
         for (boolean isImport : new boolean[] {true, false}) {
-            context.addAdminRoute(
+            addConfirmedRoute(
                     "POST",
                     isImport ? "/imports/delete" : "/jobs/delete",
                     query -> awaitResult(callLeader(leader -> leader.deleteJob(query.get("job"), isImport))));
         }
         context.addAdminRoute("GET", "/cluster", query -> callLeader(Leader::describeCluster));
         for (boolean isDecommissioned : new boolean[] {true, false}) {
-            context.addAdminRoute("POST", isDecommissioned ? "/decommission" : "/decommission/cancel", query -> {
+            addConfirmedRoute("POST", isDecommissioned ? "/decommission" : "/decommission/cancel", query -> {
                 awaitResult(callLeader(
                         leader -> leader.decommissionNode(query.getOrDefault("node", ""), isDecommissioned)));
                 return callLeader(Leader::describeCluster);
@@ -58,38 +59,38 @@ final class AdminRoutes {
                     showsKeys ? DashboardAssets.UNMASKED_DATA_PATH : DashboardAssets.DATA_PATH,
                     query -> callLeader(leader -> leader.getDashboard(query.get("job"), showsKeys)));
         }
-        context.addAdminRoute(
+        addConfirmedRoute(
                 "GET",
                 "/savepoints",
                 query -> callLeader(leader -> leader.listSavepoints(query.getOrDefault("job", ""))));
-        context.addAdminRoute(
+        addConfirmedRoute(
                 "GET",
                 "/erasure-scope",
                 query -> callLeader(leader -> leader.describeErasureScope(query.getOrDefault("job", ""))));
-        context.addAdminRoute(
+        addConfirmedRoute(
                 "POST",
                 "/decommission/wiped",
                 query -> awaitResult(callLeader(leader -> leader.markNodeWiped(query.getOrDefault("node", "")))));
-        context.addAdminRoute(
+        addConfirmedRoute(
                 "POST",
                 "/former-holders",
                 query -> callLeader(leader -> leader.tryRecordFormerHolders(
                         List.of(query.getOrDefault("nodes", "").split(",", -1)))));
         for (boolean isRegistered : new boolean[] {true, false}) {
-            context.addAdminRoute(
+            addConfirmedRoute(
                     "POST",
                     isRegistered ? "/savepoints" : "/savepoints/forget",
                     query -> callLeader(leader -> leader.tryRegisterSavepoint(
                             new Change.RegisterSavepoint(parseSavepoint(query), isRegistered))));
         }
-        context.addAdminRoute("GET", "/checkpoints", query -> {
+        addConfirmedRoute("GET", "/checkpoints", query -> {
             CheckpointId after = query.containsKey("after") ? parseIdentifier(query.get("after")) : null;
             int limit = query.containsKey("limit")
                     ? parseNumber(query, "limit", Integer::parseInt)
                     : DEFAULT_CHECKPOINT_LIMIT;
             return callLeader(leader -> leader.listCheckpoints(query.get("job"), after, limit));
         });
-        context.addAdminRoute(
+        addConfirmedRoute(
                 "POST",
                 "/skip",
                 query -> awaitResult(callLeader(leader -> leader.skipRecord(
@@ -97,7 +98,7 @@ final class AdminRoutes {
                         query.getOrDefault("source", ""),
                         parseNumber(query, "partition", Integer::parseInt),
                         parseNumber(query, "offset", Long::parseLong)))));
-        context.addAdminRoute("POST", "/stop", query -> {
+        addConfirmedRoute("POST", "/stop", query -> {
             // A stop that outlived its command would end the job later, with nobody to resume it.
             Duration timeout = query.containsKey("timeout_millis")
                     ? Duration.ofMillis(
@@ -105,27 +106,36 @@ final class AdminRoutes {
                     : REQUEST_TIMEOUT;
             return awaitResult(callLeader(leader -> leader.stopJob(query.get("job"))), timeout);
         });
-        context.addAdminRoute(
+        addConfirmedRoute(
                 "POST",
                 "/imports/stop-job",
                 query -> awaitResult(callLeader(leader -> leader.stopJobForImport(query.get("job")))));
-        context.addAdminRoute("GET", "/output", query -> callLeader(leader -> leader.describeOutput(query.get("job"))));
-        context.addAdminRoute(
+        addConfirmedRoute("GET", "/output", query -> callLeader(leader -> leader.describeOutput(query.get("job"))));
+        addConfirmedRoute(
                 "POST", "/pins", query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(query.get("job")))));
-        context.addAdminRoute(
+        addConfirmedRoute(
                 "POST",
                 "/pins/renew",
                 query -> callLeader(leader -> {
                     leader.renewPin(query.get("job"), parsePin(query));
                     return Map.of();
                 }));
-        context.addAdminRoute(
+        addConfirmedRoute(
                 "POST",
                 "/pins/release",
                 query -> callLeader(leader -> {
                     leader.releasePin(query.get("job"), parsePin(query));
                     return Map.of();
                 }));
+    }
+
+    /** Delays the response until the state that it reflects has a backup. Monitoring routes answer without one. */
+    private void addConfirmedRoute(String method, String path, AdminHandler handler) {
+        context.addAdminRoute(method, path, query -> {
+            Object response = handler.handleRequest(query);
+            awaitResult(callLeader(Leader::awaitBackups));
+            return response;
+        });
     }
 
     private <T> T callLeader(Function<Leader, T> call) throws InterruptedException {
@@ -170,7 +180,8 @@ final class AdminRoutes {
                 query.getOrDefault("path", ""),
                 query.getOrDefault("instance", ""),
                 parsePin(query),
-                query.getOrDefault("directory-id", ""));
+                query.getOrDefault("directory-id", ""),
+                query.getOrDefault("security-directory", ""));
     }
 
     private static CheckpointId parsePin(Map<String, String> query) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.coordinator.Coordinator;
+import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.message.BackupMessage;
+import io.keylane.protocol.message.BackupMessage.BackupAck;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.simulation.CustomJobCluster.Event;
@@ -122,14 +124,69 @@ final class CoordinatorLossScenarioTest {
         assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertJobContinues);
     }
 
-    /** Expected to fail: a new leader announces the commit whose backup its predecessor was waiting for. */
     @Test
-    void failsToContinueAfterLossOfBothCopiesOfCommitThatElectionHasConfirmed() {
+    void continuesAfterLossOfBothCopiesOfCommitThatNewLeaderHasInherited() {
         cluster.simulation.schedule(Duration.ofMillis(3500).toNanos(), cluster::changeLeader);
         loseCommitsWithoutBackup(Duration.ZERO);
 
-        assertThat(cluster.getJobRecord().lifecycle().failure().message()).contains("lost committed log entries");
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertJobContinues);
+        assertJobContinues();
+    }
+
+    @ParameterizedTest(name = "isHolderAnswering={0}")
+    @ValueSource(booleans = {true, false})
+    void delaysAdminResponsesOfNewLeaderUntilAckOrTimeout(boolean isHolderAnswering) {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor((sender, receiver, message) ->
+                        message instanceof BackupAck && !(isHolderAnswering && sender.equals("storage-2"))
+                                ? null
+                                : message);
+        cluster.changeLeader();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        var confirmation = cluster.getLeader().awaitBackups();
+
+        assertThat(confirmation.isDone()).isEqualTo(isHolderAnswering);
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(confirmation).isCompleted();
+    }
+
+    @Test
+    void confirmsStopOnlyWithBackup() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor((sender, receiver, message) -> message instanceof BackupAck
+                                && cluster.getJobRecord().lifecycle().needsNewWorker()
+                        ? null
+                        : message);
+
+        var stop = cluster.getLeader().stopJob(null);
+        cluster.runUntil(() -> cluster.getJobRecord().lifecycle().needsNewWorker());
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(stop).isNotDone();
+    }
+
+    @Test
+    void restoresStopThatLogHasLost() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone);
+
+        cluster.loseCoordinatorEntries(1);
+        assertThat(cluster.getJobRecord().lifecycle().isActive()).isTrue();
+        cluster.restartStorageAfterPowerLoss();
+        cluster.startCoordinators();
+        appendRecords();
+
+        assertThat(cluster.getJobRecord().lifecycle().phase()).isEqualTo(Lifecycle.Phase.STOPPED);
+        assertThat(cluster.getOutputs()).hasSize(20);
+        cluster.startWorker("worker-0", WORKER);
+        assertJobContinues();
     }
 
     /** Drops all backups for {@code idleTime} and the 2 s of further input. */

@@ -12,6 +12,7 @@ import io.keylane.engine.edit.StateEditor;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.BackupMessage.Backup;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
@@ -78,6 +79,41 @@ final class LostJobScenarioTest {
 
         assertThat(cluster.getClusterState().findJob("custom (import)")).isNull();
         assertThat(cluster.getJobRecord().jobId()).isEqualTo(3);
+    }
+
+    @ParameterizedTest(name = "delayedJobId={0}")
+    @ValueSource(ints = {0, 2})
+    void keepsConfirmedImportWhoseBackupWasDelayed(int delayedJobId) {
+        startWorkerAndCommit();
+        cluster.simulation.findRunningNode("worker-0").crash();
+        runFor(5);
+        int survivingEntryCount = cluster.getCoordinatorEntryCount();
+        long[] outageEndNanos = {Long.MAX_VALUE};
+        cluster.simulation.getNetwork().addInterceptor((sender, receiver, message) -> {
+            JobRecord job = cluster.getJobRecord();
+            boolean isImportFinished = job != null && job.jobId() == 2;
+            if (!(isImportFinished
+                    && message instanceof Backup backup
+                    && backup.position().jobId() == delayedJobId)) {
+                return message;
+            }
+            long nowNanos = cluster.simulation.getNanos();
+            outageEndNanos[0] =
+                    Math.min(outageEndNanos[0], nowNanos + Duration.ofSeconds(1).toNanos());
+            return nowNanos < outageEndNanos[0] ? null : message;
+        });
+        replaceJob(cluster.getJobRecord());
+
+        assertThat(cluster.simulation.getNanos()).isGreaterThanOrEqualTo(outageEndNanos[0]);
+        cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount);
+        cluster.restartStorageAfterPowerLoss();
+        cluster.startCoordinators();
+        runFor(5);
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+
+        assertThat(cluster.getJobRecord().jobId()).isEqualTo(2);
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(10));
     }
 
     private void recordEntryCountDuringImport(int[] entryCount) {

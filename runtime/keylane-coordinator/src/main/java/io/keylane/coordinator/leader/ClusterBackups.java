@@ -68,7 +68,7 @@ final class ClusterBackups {
         BackupPosition position = findPosition(report);
         if (isAhead(position)) {
             context.sendMessage(nodeName, new BackupRequest(JOB_ID));
-        } else if (position == null || getPosition().isAfter(position)) {
+        } else if (position == null || getPosition().isAfter(position) || context.barrier.isAwaitingAck(JOB_ID)) {
             sendBackup(report);
         }
     }
@@ -83,6 +83,13 @@ final class ClusterBackups {
     /** Must follow each creation of a job by this leader. A job id that any node had reported would precede it. */
     void recordJobCreation() {
         hasCreatedFirstJob |= context.state.getHighestJobId() == 1;
+    }
+
+    /** The record has no backup before the log has a history. */
+    void requireBackup() {
+        if (context.state.getIdentity().historyId() != 0) {
+            context.barrier.requireBackup(getPosition());
+        }
     }
 
     void broadcastBackup() {

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends each commit of one job to the replicas of its shard 0, and restores the job from them if the log has lost commits.
  *
- * <p>The leader applies a new checkpoint, attempt or placement only once one of them has synced it. So nobody learns of a
+ * <p>The leader applies a new checkpoint, attempt, placement or stop only once one of them has synced it. So nobody learns of a
  * commit that has fewer than three durable copies, unless none of them answers.
  */
 final class JobBackups {
@@ -43,7 +43,7 @@ final class JobBackups {
      * A commit that waits for its backup also delays the later ones of all jobs, and the holders may never return. A leader
      * that alone is cut off from them loses its leadership sooner.
      */
-    private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration SYNC_TIMEOUT = Duration.ofSeconds(3);
 
     /** {@code job} is the result of a committed command that the leader has yet to apply. */
     private record PendingCommit(JobRecord job, long sendNanos) {}
@@ -76,7 +76,9 @@ final class JobBackups {
     boolean tryBackUpCommit(JobRecord job, Change change, byte[] command) {
         if (pendingCommit == null) {
             JobRecord changed = job.applyChange(change);
-            if (!getPosition(changed).isAfter(getPosition(job))) {
+            boolean isFailure =
+                    change instanceof Change.HaltJob && changed.lifecycle().phase() != Lifecycle.Phase.STOPPED;
+            if (isFailure || !getPosition(changed).isAfter(getPosition(job))) {
                 return true;
             }
             pendingCommit = new PendingCommit(changed, context.clock.getNanos());
@@ -211,13 +213,14 @@ final class JobBackups {
         return new Backup(context.term, getPosition(job), List.of(command.toBytes()));
     }
 
-    private static BackupPosition getPosition(JobRecord job) {
+    static BackupPosition getPosition(JobRecord job) {
         return new BackupPosition(
                 job.jobId(),
                 job.revision(),
                 job.attempt().number(),
                 job.getCompleted(),
-                job.placement().version());
+                job.placement().version(),
+                job.lifecycle().needsNewWorker() || job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST);
     }
 
     private static List<String> listHolders(JobRecord job) {

@@ -17,6 +17,7 @@ import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SkippedRecord;
@@ -41,6 +42,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,8 @@ public final class Leader implements MessageHandler {
         this.storageAdmin = new StorageAdmin(context, storage);
         this.monitors = new JobMonitors(context, storage, registry, coordinators);
         this.controllers = new JobControllers(context, storage);
+        storage.recovery.clusterBackups.requireBackup();
+        listBackedUpJobs().forEach(job -> context.barrier.requireBackup(JobBackups.getPosition(job)));
         this.tickAction =
                 environment.getMainLoop().schedule(settings.timeouts().tick().toNanos(), this::handleTick);
     }
@@ -92,6 +96,7 @@ public final class Leader implements MessageHandler {
                     .forEach(
                             job -> controllers.getController(job.name()).backups.handleBackup(senderName, backup, job));
         } else if (message instanceof BackupMessage.BackupAck ack) {
+            context.barrier.handleAck(ack.position());
             context.state.getJobs().stream()
                     .filter(job -> job.jobId() == ack.position().jobId())
                     .forEach(
@@ -147,6 +152,11 @@ public final class Leader implements MessageHandler {
             storage.recovery.clusterBackups.recordJobCreation();
         }
         if (command.change().affectsClusterRecord()) {
+            // What a restoration adds has come from a backup.
+            if (!(command.change() instanceof Change.MergeClusterRecord
+                    || command.change() instanceof Change.RestoreJob)) {
+                storage.recovery.clusterBackups.requireBackup();
+            }
             storage.recovery.handleCommit();
         }
         if (command.change() instanceof Change.MergeClusterRecord) {
@@ -168,6 +178,7 @@ public final class Leader implements MessageHandler {
                 // The workers register again, and are admitted against the new state.
                 dropController(ImportNames.toJobName(command.jobName()));
                 JobController imported = controllers.getController(ImportNames.toJobName(command.jobName()));
+                context.barrier.requireBackup(JobBackups.getPosition(getJob(imported)));
                 imported.backups.broadcastBackup(getJob(imported));
             }
             return;
@@ -192,6 +203,12 @@ public final class Leader implements MessageHandler {
                 new IllegalStateException("The leadership of term=%d has ended".formatted(context.term));
         controllers.forEachController(controller -> controller.close(cause));
         storageAdmin.failRequests(cause);
+        context.barrier.failRequests(cause);
+    }
+
+    /** Completes when the results of the admin methods so far have a backup, and may be passed on. */
+    public CompletableFuture<Boolean> awaitBackups() {
+        return context.barrier.awaitBackups();
     }
 
     public List<String> listJobNames() {
@@ -371,6 +388,8 @@ public final class Leader implements MessageHandler {
 
     private void handleTick() {
         context.clock.getNanos();
+        context.barrier.expireWaits(
+                jobId -> jobId == ClusterBackups.JOB_ID || listBackedUpJobs().anyMatch(job -> job.jobId() == jobId));
         storage.recovery.update();
         controllers.removeUnusedControllers();
         controllers.forEachController(JobController::update);
@@ -379,6 +398,10 @@ public final class Leader implements MessageHandler {
         tickAction = context.environment
                 .getMainLoop()
                 .schedule(context.timeouts.tick().toNanos(), this::handleTick);
+    }
+
+    private Stream<JobRecord> listBackedUpJobs() {
+        return context.state.getJobs().stream().filter(job -> job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST);
     }
 
     private static JobRecord getJob(JobController controller) {

@@ -19,6 +19,7 @@ final class LeaderContext {
     final ReplicatedLog log;
     final long term;
     final ObservedClock clock;
+    final BackupBarrier barrier;
     private final AtomicLong sentMessageCount;
     private long sequenceNumber;
 
@@ -37,6 +38,7 @@ final class LeaderContext {
         this.log = log;
         this.term = term;
         this.clock = new ObservedClock(environment.getMainLoop(), timeouts.tick());
+        this.barrier = new BackupBarrier(environment.getTransport(), clock);
     }
 
     /** Returns the term of this leader's directives, which also exceeds those of the leaders of a lost log. */
@@ -50,7 +52,7 @@ final class LeaderContext {
 
     void sendMessage(String nodeName, Message message) {
         sentMessageCount.incrementAndGet();
-        environment.getTransport().sendMessage(nodeName, message);
+        barrier.sendMessage(nodeName, message);
     }
 
     /** Returns the key group count of a new job that starts at {@code positions}. */

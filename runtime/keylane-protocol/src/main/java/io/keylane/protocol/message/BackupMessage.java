@@ -14,14 +14,27 @@ public sealed interface BackupMessage extends Message {
         return TrafficClass.CONTROL;
     }
 
-    /** How far a job's state has advanced. */
-    record BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
+    /**
+     * How far a job's state has advanced.
+     *
+     * @param isHalted whether the job has stopped or failed, which only a new attempt ends; it orders otherwise equal positions
+     */
+    record BackupPosition(
+            int jobId, long revision, int attempt, CheckpointId completed, int placementVersion, boolean isHalted) {
+        public BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
+            this(jobId, revision, attempt, completed, placementVersion, false);
+        }
+
         /** Ignores {@code revision}, which a log with lost entries uses again. */
         public boolean isAfter(BackupPosition other) {
             return includes(other) && !other.includes(this);
         }
 
         public boolean includes(BackupPosition other) {
+            return includesProgress(other) && (isHalted || !other.isHalted || !other.includesProgress(this));
+        }
+
+        private boolean includesProgress(BackupPosition other) {
             return attempt >= other.attempt
                     && !other.completed.isAfter(completed)
                     && placementVersion >= other.placementVersion;
