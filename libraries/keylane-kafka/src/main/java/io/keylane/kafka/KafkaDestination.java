@@ -106,6 +106,11 @@ final class KafkaDestination implements Destination {
     }
 
     @Override
+    public boolean mayHaveUntrackedOutput(String jobInstanceId) {
+        return createConfig(jobInstanceId, 0).hasWrittenTopic();
+    }
+
+    @Override
     public Destination mergeWith(Destination other) {
         var destination = (KafkaDestination) other;
         var merged =

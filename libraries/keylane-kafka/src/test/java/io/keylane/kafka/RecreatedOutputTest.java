@@ -139,9 +139,7 @@ class RecreatedOutputTest {
             var interception = broker.getProxy()
                     .holdNextRequest(
                             ApiKeys.METADATA,
-                            text -> text.contains(topic)
-                                    && !text.contains(topic + "-progress")
-                                    && checkCount.incrementAndGet() == checkNumber);
+                            text -> namesOnlyOutputTopic(text) && checkCount.incrementAndGet() == checkNumber);
             var publication = CompletableFuture.runAsync(() -> publishValues(former, 0, "a"));
             RequestProxy.HeldRequest check = interception.get();
             broker.recreateTopic(cluster, topic, 1);
@@ -153,6 +151,29 @@ class RecreatedOutputTest {
             takeover.setReplayCheck(progress -> false);
 
             assertThat(takeover.readProgress()).containsExactly(expectedProgress);
+        }
+    }
+
+    /** The lookup names the topic, so it reads the successor. */
+    @Test
+    void endsTakeoverIfTopicIsRecreatedDuringItsLookup() throws Exception {
+        broker.createTopic(topic, Map.of());
+        KafkaCluster cluster = openConnectors(Map.of());
+        assertThat(sink.getDestination().mayHaveUntrackedOutput("other")).isFalse();
+        try (StreamWriter former = openStream()) {
+            former.startAttempt(new byte[1]);
+            publishValues(former, 0, "a");
+        }
+        assertThat(sink.getDestination().mayHaveUntrackedOutput("other")).isTrue();
+        try (StreamWriter takeover = openStream()) {
+            var interception =
+                    broker.getProxy().holdNextRequest(ApiKeys.DESCRIBE_PRODUCERS, this::namesOnlyOutputTopic);
+            var progress = CompletableFuture.supplyAsync(takeover::readProgress);
+            RequestProxy.HeldRequest lookup = interception.get();
+            broker.recreateTopic(cluster, topic, 1);
+            lookup.client().close();
+
+            assertThatThrownBy(progress::get).hasMessageContaining("deleted or recreated");
         }
     }
 
@@ -253,6 +274,10 @@ class RecreatedOutputTest {
             request.client().close();
             assertThatThrownBy(publication::get).hasCauseInstanceOf(KafkaException.class);
         }
+    }
+
+    private boolean namesOnlyOutputTopic(String requestText) {
+        return requestText.contains(topic) && !requestText.contains(topic + "-progress");
     }
 
     private KafkaCluster openConnectors(Map<String, String> properties) {

@@ -34,6 +34,14 @@ public interface Destination {
         }
     }
 
+    /**
+     * Returns whether the targets may have output of a job that has no progress here. Only a destination that keeps progress apart from
+     * the output needs this. It only reads.
+     */
+    default boolean mayHaveUntrackedOutput(String jobInstanceId) {
+        return false;
+    }
+
     /** Returns the instance that publishes for the sinks of this one and of the equal {@code other}. Must not block. */
     default Destination mergeWith(Destination other) {
         return other;

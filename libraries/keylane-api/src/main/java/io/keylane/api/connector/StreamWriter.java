@@ -14,7 +14,8 @@ public interface StreamWriter extends AutoCloseable {
 
     /**
      * May precede {@link #readProgress}. {@code isReplayable} tells whether the job still stores all records after a progress, and has
-     * counted none of them as published. A writer that cannot tell whether those became visible may then return that progress.
+     * counted none of them as published. Only a writer that cannot tell whether those became visible calls it, before it stores
+     * anything, and may then return that progress.
      */
     default void setReplayCheck(Predicate<byte[]> isReplayable) {}
 

@@ -105,12 +105,14 @@ public final class ClusterAdmin {
     }
 
     /**
-     * Asks the brokers instead of the view, which may be old. Lookups name a topic, so they may have read its successor.
+     * Asks the responsive brokers until all answer, since the view may be old. Lookups name a topic, so they may have read its successor.
      *
      * @throws KafkaException if a broker lacks the topic or has another id for it
      */
     public void requireTopicId(String name, Uuid topicId) {
-        requireTopicId(name, topicId, client.getView().responsiveBrokers());
+        while (!requireTopicId(name, topicId, client.getView().responsiveBrokers())) {
+            retries.waitBeforeRetry();
+        }
     }
 
     /** Like {@link #requireTopicId(String, Uuid)}, but returns only once the leaders of {@code partitions}, which have one topic, have confirmed the id. */

@@ -6,6 +6,7 @@ import io.keylane.kafka.client.ClientPool;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
 import io.keylane.kafka.client.LogScanner;
+import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
@@ -49,6 +50,17 @@ public record StreamConfig(
         }
     }
 
+    /** Returns whether any of {@code topics} has ever had a record. */
+    public boolean hasWrittenTopic() {
+        try (BrokerClient client = clients.openClient()) {
+            var retries = new RetryLoop(client, "read the end offsets of the output topics", settings.maxBlockMillis());
+            return OffsetQuery.listLowerBounds(retries, listPartitions(retries), OffsetQuery.Target.HIGH_WATERMARK)
+                    .values()
+                    .stream()
+                    .anyMatch(endOffset -> endOffset > 0);
+        }
+    }
+
     /** Returns the settings of the output topics, after it has checked the durability of them and of the progress topic. */
     List<TopicSettings> readCheckedSettings(BrokerClient client) {
         var retries = new RetryLoop(client, "read the settings of the output topics", settings.maxBlockMillis());
@@ -69,13 +81,7 @@ public record StreamConfig(
                     ? StreamSnapshot.Overlap.SHARED
                     : StreamSnapshot.Overlap.NONE;
         }
-        List<TopicPartition> partitions = new ArrayList<>();
-        for (String name : topics) {
-            ClusterView.Topic topic = new ClusterAdmin(retries).describeTopic(name);
-            IntStream.range(0, topic.partitions().size())
-                    .forEach(index -> partitions.add(new TopicPartition(name, index)));
-        }
-        var states = ProducerStates.lookUpStates(retries, partitions, catalog::getMinInSyncReplicas);
+        var states = ProducerStates.lookUpStates(retries, listPartitions(retries), catalog::getMinInSyncReplicas);
         if (states.values().stream().anyMatch(found -> found.findState(entry.producerId()) != null)) {
             return StreamSnapshot.Overlap.SHARED;
         }
@@ -93,6 +99,16 @@ public record StreamConfig(
                         && !ProducerStates.isKnownInOtherTopic(retries, entry.producerId(), progressTopic)
                 ? StreamSnapshot.Overlap.NO_OUTPUT
                 : overlap;
+    }
+
+    private List<TopicPartition> listPartitions(RetryLoop retries) {
+        List<TopicPartition> partitions = new ArrayList<>();
+        for (String name : topics) {
+            ClusterView.Topic topic = new ClusterAdmin(retries).describeTopic(name);
+            IntStream.range(0, topic.partitions().size())
+                    .forEach(index -> partitions.add(new TopicPartition(name, index)));
+        }
+        return partitions;
     }
 
     /** Searches the last offsets that {@code partition} had when the transaction of {@code entry} ended. */

@@ -106,6 +106,8 @@ final class StreamRecovery {
         state.selectOutputs(PartitionOutput::usesSequences)
                 .forEach(output -> output.recoverConfirmedCount(retries, getStates(output.getPartition())));
 
+        confirmTopicIds(topicIds);
+
         boolean isUncommitted =
                 entry != null && !entry.isCommitted() && !record.topics().isEmpty();
         // Without a replacement, a commit marker of the entry would outlast the evidence of the aborts below.
@@ -126,6 +128,16 @@ final class StreamRecovery {
             committer.commitTransaction(state.createRecord(null, Map.of()), List.of());
         }
         return state;
+    }
+
+    /** Must follow all lookups, and precede each write. Lookups name a topic, so they may have read a successor that the view lacks. */
+    private void confirmTopicIds(Map<String, Uuid> topicIds) {
+        topicIds.forEach((name, topicId) -> new ClusterAdmin(retries)
+                .confirmTopicId(
+                        states.keySet().stream()
+                                .filter(partition -> partition.topic().equals(name))
+                                .toList(),
+                        topicId));
     }
 
     /** Returns whether {@link #recoverStream} has found records of the last transaction that are not committed. */

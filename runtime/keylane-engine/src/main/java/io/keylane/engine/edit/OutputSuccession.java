@@ -43,6 +43,10 @@ public record OutputSuccession(
             "The job's progress is of release 0.1.0, and no remaining output shows whether it writes the same topics."
                     + " Unless it is first started and stopped with this release, it cannot be blocked and could resume";
 
+    private static final String UNTRACKED_OUTPUT =
+            "The destination has output, but no progress of the savepoint's job, as with another or a deleted progress topic."
+                    + " That job may have published there after the savepoint";
+
     public OutputSuccession(Destination destination, String predecessorId, CheckpointId savepoint, int streamCount) {
         this(destination, predecessorId, savepoint, streamCount, List.of(), 0);
     }
@@ -111,6 +115,14 @@ public record OutputSuccession(
                 && (first.overlap() == StreamSnapshot.Overlap.UNKNOWN
                         || first.overlap() == StreamSnapshot.Overlap.NO_OUTPUT);
         return isFirstUnknown ? UNKNOWN_TOPICS : null;
+    }
+
+    /** Returns why {@link #findRepeatedOutput} cannot see the output of a predecessor that has run, or null. It only reads. */
+    public @Nullable String findUntrackedOutput() {
+        boolean isUntracked = streamCount > 0
+                && inspectStreams().values().stream().allMatch(stream -> isReservation(stream.progress()))
+                && destination.mayHaveUntrackedOutput(predecessorId);
+        return isUntracked ? UNTRACKED_OUTPUT : null;
     }
 
     /** Returns whether a restore or import has continued the predecessor's output, other than {@code exemptId}. It only reads. */

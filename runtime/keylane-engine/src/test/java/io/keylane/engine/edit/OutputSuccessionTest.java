@@ -105,6 +105,21 @@ class OutputSuccessionTest {
     }
 
     @Test
+    void findsOutputWithoutProgressOnlyIfOriginalHasRun() {
+        assertThat(succession.findUntrackedOutput()).isNull();
+        destination.hasUntrackedOutput = true;
+        assertThat(succession.findUntrackedOutput()).contains("no progress");
+        assertThat(new OutputSuccession(destination, "original", new CheckpointId(1, 1), 0).findUntrackedOutput())
+                .isNull();
+
+        succession.findRepeatedOutput(OTHER_SUCCESSOR_ID, true);
+        assertThat(succession.findUntrackedOutput()).as("after a reservation").contains("no progress");
+
+        publishProgress(0, new StreamProgress(3, 41, 0));
+        assertThat(succession.findUntrackedOutput()).isNull();
+    }
+
+    @Test
     void refusesOriginalWhoseOutputMayBeAheadOfItsProgress() {
         publishProgress(0, new StreamProgress(3, 41, 0));
         destination.deferredStreams.add(0);

@@ -20,6 +20,7 @@ public final class FakeDestination implements Destination {
     public final Set<Integer> deferredStreams = new HashSet<>();
     public final Set<Integer> streamsWithoutOutput = new HashSet<>();
     public StreamSnapshot.Overlap overlap = StreamSnapshot.Overlap.SHARED;
+    public boolean hasUntrackedOutput;
     boolean defersProgress;
 
     /** Whether a publication stays pending while another is announced. */
@@ -65,6 +66,11 @@ public final class FakeDestination implements Destination {
                         progress,
                         deferredStreams.contains(streamIndex),
                         streamsWithoutOutput.contains(streamIndex) ? StreamSnapshot.Overlap.NO_OUTPUT : overlap);
+    }
+
+    @Override
+    public boolean mayHaveUntrackedOutput(String jobInstanceId) {
+        return hasUntrackedOutput;
     }
 
     /** All jobs share their streams, but the record of a continuation is separate. */

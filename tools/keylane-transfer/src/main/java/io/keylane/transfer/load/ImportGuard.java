@@ -134,10 +134,14 @@ public record ImportGuard(
                 .allMatch(index -> pendingEpochs.get(index) == 0
                         || isPublished(destination, instanceId, index, pendingEpochs.get(index)));
         if (!isPublished) {
-            throw new StartupException("The state includes input whose results the job has committed but may not have"
-                    + " published, and the import would lose them. Start the job, stop it and export again. To give those"
-                    + " results up, set \"pending_output_epochs\":[] in the header");
+            throw createUnpublishedException();
         }
+    }
+
+    private static StartupException createUnpublishedException() {
+        return new StartupException("The state includes input whose results the job has committed but may not have"
+                + " published, and the import would lose them. Start the job, stop it and export again. To give those"
+                + " results up, set \"pending_output_epochs\":[] in the header");
     }
 
     /** An inspection also shows the progress of a transaction that never committed. Only a writer, which fences the job's, resolves it. */
@@ -147,6 +151,13 @@ public record ImportGuard(
             return false;
         }
         try (StreamWriter writer = destination.openStream(instanceId, streamIndex)) {
+            writer.setReplayCheck(earlierProgress -> {
+                // Only the job knows whether it can replay, so the writer must not store either outcome.
+                if (!coversEpoch(earlierProgress, epoch)) {
+                    throw createUnpublishedException();
+                }
+                return false;
+            });
             return coversEpoch(writer.readProgress(), epoch);
         }
     }

@@ -91,6 +91,10 @@ public interface OutputGuard {
         var succession = successionFactory.apply(destination);
         return (instanceId, isFinal) -> {
             rewindGuard.checkOutput(instanceId, isFinal);
+            String untrackedOutput = succession.findUntrackedOutput();
+            if (untrackedOutput != null) {
+                throw createRefusal(untrackedOutput);
+            }
             OutputResponse job = client.describeOutput();
             String conflict = succession
                     .withDiscardedIds(job.discardedInstanceIds())

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,17 @@ class ImportGuardTest {
 
         assertThat(findRefusal(OutputResponse.NO_JOB, EXPORT + ",'pending_output_epochs':[40]", false))
                 .hasMessageContaining("would lose them");
+    }
+
+    @Test
+    void refusesExportWhosePendingOutputMayHaveReachedOnlyDeletedTopic() {
+        job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
+        job.lastCertainProgress = new StreamProgress(1, 40, 0).encodeProgress();
+
+        assertThat(findRefusal(OutputResponse.NO_JOB, EXPORT + ",'pending_output_epochs':[40]", false))
+                .hasMessageContaining("would lose them");
+        assertThat(findRefusal(OutputResponse.NO_JOB, EXPORT + ",'pending_output_epochs':[39]", false))
+                .isNull();
     }
 
     @Test
@@ -274,6 +286,7 @@ class ImportGuardTest {
         final Map<String, byte[]> progress = new HashMap<>();
         final List<String> acceptedIds = new ArrayList<>();
         byte[] uncommittedProgress;
+        byte[] lastCertainProgress;
         boolean hasForeignOutput;
 
         @Override
@@ -335,9 +348,18 @@ class ImportGuardTest {
         public StreamWriter openStream(String jobInstanceId, int streamIndex) {
             String name = jobInstanceId + "/" + streamIndex;
             return new StreamWriter() {
+                private Predicate<byte[]> isReplayable = unused -> false;
+
+                @Override
+                public void setReplayCheck(Predicate<byte[]> newIsReplayable) {
+                    isReplayable = newIsReplayable;
+                }
+
                 @Override
                 public byte[] readProgress() {
-                    return progress.get(name);
+                    return lastCertainProgress != null && isReplayable.test(lastCertainProgress)
+                            ? lastCertainProgress
+                            : progress.get(name);
                 }
 
                 @Override
