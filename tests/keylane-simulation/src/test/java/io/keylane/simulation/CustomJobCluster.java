@@ -3,6 +3,7 @@ package io.keylane.simulation;
 import io.keylane.api.DataStream;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.KeyedStream;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.coordinator.Coordinator;
@@ -33,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A whole simulated cluster that runs one test-specific keyed function. The test checks the output itself. */
@@ -65,6 +67,10 @@ final class CustomJobCluster implements Job {
 
     /** What the workers that start from now on run. */
     KeyedFunction<String, Event, String> function;
+
+    /** Replaces {@code function} with another operator. */
+    @Nullable
+    Function<KeyedStream<String, Event>, DataStream<String>> operatorFactory;
 
     private final StorageSettings storage;
     private final CoordinatorSettings.Checkpoints checkpoints;
@@ -137,8 +143,10 @@ final class CustomJobCluster implements Job {
     }
 
     private void addOperator(String name, DataStream<Event> events) {
-        DataStream<String> results = events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
-                .process(name, function);
+        KeyedStream<String, Event> keyed =
+                events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class));
+        DataStream<String> results =
+                operatorFactory == null ? keyed.process(name, function) : operatorFactory.apply(keyed);
         if (chainedFunction != null) {
             results = results.map(text -> new Event("all", 0, text))
                     .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))

@@ -11,6 +11,7 @@ import io.keylane.api.state.ListState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import io.keylane.api.window.Windows;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.edit.StateEditor;
 import io.keylane.engine.edit.WatermarkLowering;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatermarkScenarioTest {
     private static final ValueState<Long> LAST_TIME =
@@ -90,6 +92,47 @@ class WatermarkScenarioTest {
 
         assertThat(cluster.getOutputs())
                 .contains("before read null at " + (WRONG_TIME_MILLIS - 1), "after read 102 at 101");
+    }
+
+    /** The early record passes the firing time, but not the cleanup time. */
+    @ParameterizedTest
+    @CsvSource({"tumbling, 200", "sliding, 200", "sessions, 200", "sessions, 100"})
+    void firesStoredWindowAgainAfterWatermarkIsLowered(String kind, long furtherTimeMillis) {
+        Duration size = Duration.ofSeconds(5);
+        switch (kind) {
+            case "tumbling" -> startWindowWorker(Windows.createTumbling(size), Duration.ofSeconds(10));
+            case "sliding" ->
+                startWindowWorker(Windows.createSliding(size, Duration.ofSeconds(4)), Duration.ofSeconds(10));
+            default -> startWindowWorker(Windows.createSessions(size), Duration.ZERO);
+        }
+        sendEvent(new Event("key", 100, ""));
+        sendEvent(new Event("early", 8000, ""));
+
+        lowerWatermark(50);
+        sendEvent(new Event("key", furtherTimeMillis, ""));
+        sendEvent(new Event("key", furtherTimeMillis, ""));
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+
+        assertThat(cluster.getOutputs().stream().filter(output -> output.startsWith("key ")))
+                .containsExactlyElementsOf(
+                        kind.equals("sliding")
+                                ? List.of("key 1", "key 1", "key 3", "key 3")
+                                : List.of("key 1", "key 3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 8000})
+    void addsRecordAtEndOfWindowThatFiredBeforeWatermarkWasLowered(long earlyTimeMillis) {
+        startWindowWorker(Windows.createTumbling(Duration.ofSeconds(1)), Duration.ZERO);
+        sendEvent(new Event("key", 100, ""));
+        sendEvent(new Event("early", earlyTimeMillis, ""));
+
+        assertThat(lowerWatermark(50).restoredEntryCount()).isZero();
+        sendEvent(new Event("other", 999, ""));
+        sendEvent(new Event("key", 999, ""));
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+
+        assertThat(cluster.getOutputs()).filteredOn("key 1"::equals).hasSize(2);
     }
 
     @Test
@@ -206,6 +249,14 @@ class WatermarkScenarioTest {
 
     private void startWorker() {
         cluster.startWorker("worker-0", WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24)));
+    }
+
+    private void startWindowWorker(Windows windows, Duration lateness) {
+        cluster.operatorFactory = events -> events.window(windows, Event::timeMillis)
+                .withAllowedLateness(lateness)
+                .countRecords("counts")
+                .map(result -> result.key() + " " + result.value());
+        startWorker();
     }
 
     private WatermarkLowering.Result lowerWatermark(long watermark) {

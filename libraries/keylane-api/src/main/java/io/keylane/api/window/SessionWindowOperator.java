@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The sessions of a key do not touch, and each spans at least the gap. So a record touches at most two.
- *   <li>A session whose latest time is above the watermark contains a firing timer. That timer moves itself to the
- *       session's end, so a record that extends a session changes no timer.
+ *   <li>A session with records that it has not emitted contains a firing timer. That timer moves itself to the
+ *       session's end, so further records can share one at a multiple of the gap.
  *   <li>A record that touches a closed session is late, so emitted sessions never overlap, except as updates. A closed
  *       session is kept for one gap. After that, the window of each record that would touch it has closed too, and
  *       such a record may not extend a session towards earlier times.
@@ -158,6 +158,10 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                 fireWindows(key, List.of(merged), context);
             } else if (touched.isEmpty() || touched.get(0).window().getMaxTimeMillis() <= watermark) {
                 context.setTimer(firingTimeMillis);
+            } else {
+                // The session has no timer if it fired before a command lowered the watermark.
+                long alignedTimeMillis = firingTimeMillis - Math.floorMod(firingTimeMillis, gapMillis);
+                context.setTimer(alignedTimeMillis > watermark ? alignedTimeMillis : firingTimeMillis);
             }
         }
 

@@ -89,7 +89,8 @@ final class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     }
 
     private S addRecord(Window window, @Nullable S oldSummary, T record, long watermark, KeyContext<O> context) {
-        if (oldSummary == null && window.getMaxTimeMillis() > watermark) {
+        if (window.getMaxTimeMillis() > watermark) {
+            // A stored window has no timer if it fired before a command lowered the watermark.
             context.setTimer(window.getMaxTimeMillis());
         } else if (oldSummary == null) {
             setCleanupTimer(window, context);

@@ -37,7 +37,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         void run(KeyContext<O> context, OpenWindow<S> open, Supplier<S> storedSummary, Runnable removeSummary);
     }
 
-    /** The time of the key's last timer, until the watermark reaches it. */
+    /** The time of the key's last timer, until the watermark reaches it. {@code WatermarkLowering} deletes it by name. */
     private static final ValueState<Long> TIMER_TIME =
             ValueState.declare("timer-time", Serializers.LONG).withTtl(Duration.ofMillis(1), time -> time);
 
@@ -138,7 +138,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
             long firingTimeMillis = getFiringTime(window);
             if (firingTimeMillis - 1 == watermark || options.getClosingTime(firingTimeMillis) - 1 == watermark) {
                 StateFuture<Long> timerTime = context.read(TIMER_TIME);
-                // A higher timerTime is from before a command lowered the watermark.
+                // A higher timerTime is from before an import or release 0.2.0 lowered the watermark.
                 context.continueWith(next -> callback.run(
                         next, timerTime.getOrDefault(watermark) == watermark + 1 ? watermark + 1 : watermark));
                 return;

@@ -3,6 +3,7 @@ package io.keylane.engine.edit;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Lowers all watermarks of a job, which makes the entries readable again that had expired and are not reclaimed. The
  * replicas have the same ones, unless release 0.2.0 or earlier has reclaimed some, or one is divergent. So the majority
  * first decides on each that a replica lacks. The last commit lowers the watermarks; until then, the edit changes
- * nothing that the job can read.
+ * nothing that the job's functions can read. The window operators' records of fired timers are deleted, because the
+ * timers of those times can be set again.
  *
  * <p>Thread ownership: the editor's loop.
  */
@@ -41,6 +44,7 @@ public final class WatermarkLowering {
     private final StateEditor editor;
     private final long watermark;
     private final long oldExpiryLimit;
+    private final BitSet timerTimeStateIds;
     private final ArrayDeque<ShardRange> unreadRanges;
     private final ShardEntries writes = new ShardEntries();
     private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -53,8 +57,22 @@ public final class WatermarkLowering {
         this.editor = editor;
         this.watermark = watermark;
         this.oldExpiryLimit = grant.expiryLimit();
+        timerTimeStateIds = findTimerTimeStates(grant.catalog().schemas());
         unreadRanges =
                 new ArrayDeque<>(ShardRange.listShardRanges(grant.placement().getShardCount()));
+    }
+
+    private static BitSet findTimerTimeStates(List<StateSchema> schemas) {
+        List<String> windowOperators = schemas.stream()
+                .filter(schema -> schema.mapKeyFormat().contains("window-start("))
+                .map(StateSchema::operator)
+                .toList();
+        BitSet stateIds = new BitSet();
+        for (int stateId = 0; stateId < schemas.size(); stateId++) {
+            StateSchema schema = schemas.get(stateId);
+            stateIds.set(stateId, schema.state().equals("timer-time") && windowOperators.contains(schema.operator()));
+        }
+        return stateIds;
     }
 
     /** The caller then finishes the edit. */
@@ -130,9 +148,10 @@ public final class WatermarkLowering {
         for (ByteReader reader = new ByteReader(page); reader.getRemainingBytes() > 0; ) {
             int start = reader.getPosition();
             entry.readEntry(reader);
-            if (entry.isLive(watermark) && !entry.isLive(oldExpiryLimit)) {
+            if (entry.isLive(watermark)) {
                 byte[] key = Arrays.copyOfRange(page, entry.getKeyOffset(), entry.getCellOffset());
-                if (remainder == null || Arrays.compareUnsigned(key, remainder.fromKey()) < 0) {
+                if ((!entry.isLive(oldExpiryLimit) || isTimerTime(key))
+                        && (remainder == null || Arrays.compareUnsigned(key, remainder.fromKey()) < 0)) {
                     entriesByKey
                             .computeIfAbsent(key, unused -> new ArrayList<>())
                             .add(ByteBuffer.wrap(page, start, reader.getPosition() - start)
@@ -142,13 +161,19 @@ public final class WatermarkLowering {
         }
     }
 
+    private boolean isTimerTime(byte[] key) {
+        int stateId = StorageKeys.readStateId(new ByteReader(key));
+        return stateId >= 0 && timerTimeStateIds.get(stateId);
+    }
+
     /** {@code entries} has one element for each replica that has {@code key}. */
     private void reconcileReplicas(int shard, byte[] key, List<ByteBuffer> entries) {
         ByteBuffer entry =
                 Collections.max(entries, Comparator.comparingInt(other -> Collections.frequency(entries, other)));
         int replicaCount = Collections.frequency(entries, entry);
-        if (replicaCount < Placement.WRITE_QUORUM) {
-            // It may be a value that the job has removed, whose tombstone the other replicas have dropped.
+        if (replicaCount < Placement.WRITE_QUORUM || isTimerTime(key)) {
+            // Without a majority, it may be a value that the job has removed, whose tombstone the other replicas have
+            // dropped.
             Entries.writeKey(writes.getWriter(shard), key, 0, key.length);
             Entries.writeAbsentCell(writes.getWriter(shard));
             return;
