@@ -7,16 +7,20 @@ import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.json.JsonFormat;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -34,19 +38,17 @@ final class InputFiles {
 
     /** @throws ConnectorException if {@code root} has no file */
     static InputFiles listFiles(Path root) {
-        try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-            List<Path> files = paths.filter(path -> !Files.isDirectory(path) && !isHidden(root.relativize(path)))
-                    .sorted()
-                    .toList();
-            if (files.isEmpty()) {
-                throw new ConnectorException("The input directory %s has no file".formatted(root));
-            }
-            return new InputFiles(root, files);
+        List<Path> files = new ArrayList<>();
+        try {
+            Files.walkFileTree(
+                    root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new FileCollector(root, files));
         } catch (IOException exception) {
             throw createReadError(root, exception);
-        } catch (UncheckedIOException exception) {
-            throw createReadError(root, exception.getCause());
         }
+        if (files.isEmpty()) {
+            throw new ConnectorException("The input directory %s has no file".formatted(root));
+        }
+        return new InputFiles(root, files.stream().sorted().toList());
     }
 
     static ConnectorException createReadError(Path path, @Nullable IOException exception) {
@@ -54,9 +56,12 @@ final class InputFiles {
                 .formatted(path, exception instanceof NoSuchFileException ? "it does not exist" : exception));
     }
 
-    /** Decompresses gzip. A file of another kind fails as a whole, rather than line by line. */
-    static InputStream openFile(Path file, JsonFormat<?> format) throws IOException {
-        FileSignature signature = FileSignature.findSignature(file);
+    /**
+     * Returns the content of {@code channel}, which is open for {@code file}, and decompresses gzip. A file of another kind fails
+     * as a whole, rather than line by line. The caller closes the result.
+     */
+    static InputStream openContent(Path file, FileChannel channel, JsonFormat<?> format) throws IOException {
+        FileSignature signature = FileSignature.findSignature(Channels.newInputStream(channel.position(0)));
         boolean isCompressed = signature == FileSignature.GZIP;
         if (isCompressed) {
             try (InputStream content = new GzipMembers(Files.newInputStream(file))) {
@@ -66,7 +71,8 @@ final class InputFiles {
         if (signature == null
                 || signature == FileSignature.UTF_16
                 || (signature == FileSignature.JSON_ARRAY && !readsObjects(format))) {
-            return isCompressed ? new GzipMembers(Files.newInputStream(file)) : Files.newInputStream(file);
+            InputStream input = Channels.newInputStream(channel.position(0));
+            return isCompressed ? new GzipMembers(input) : input;
         }
         throw new ConnectorException((isCompressed ? "After decompression, " : "") + signature.describeMismatch(file));
     }
@@ -92,43 +98,85 @@ final class InputFiles {
      */
     String computeIdentity(int partition) {
         Path file = files.get(partition);
-        if (Files.exists(file) && !Files.isRegularFile(file)) {
-            throw new ConnectorException(
-                    "Cannot read %s: it is not a regular file, so a recovery could not read it again".formatted(file));
-        }
-        CRC32C checksum = new CRC32C();
-        try (FileChannel channel = FileChannel.open(file)) {
-            ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(CHECKSUM_BUFFER_BYTES, channel.size() + 1));
-            while (channel.read(buffer.clear()) > 0) {
-                checksum.update(buffer.flip());
-            }
-            return "%s (bytes=%d, crc32c=%08x, fileCount=%d)"
-                    .formatted(
-                            file.equals(root) ? file.getFileName() : root.relativize(file),
-                            channel.position(),
-                            checksum.getValue(),
-                            files.size());
+        try (FileChannel channel = openChannel(file)) {
+            return computeIdentity(file, channel);
         } catch (IOException exception) {
             throw createReadError(file, exception);
         }
     }
 
-    /** Returns the file of {@code partition}, after checking that it still has the partition's identity. */
-    Path findUnchangedFile(PartitionOffset partition) {
-        int index = partition.partition();
-        if (index >= files.size() || !computeIdentity(index).equals(partition.identity())) {
-            throw new ConnectorException("The input %s has changed since the job started: expected the file %s"
-                    .formatted(root, partition.identity()));
+    static FileChannel openChannel(Path file) throws IOException {
+        if (Files.exists(file) && !Files.isRegularFile(file)) {
+            throw new ConnectorException(
+                    "Cannot read %s: it is not a regular file, so a recovery could not read it again".formatted(file));
         }
-        return files.get(index);
+        return FileChannel.open(file);
     }
 
-    private static boolean isHidden(Path relativePath) {
-        for (Path name : relativePath) {
-            if (name.toString().startsWith(".") || name.toString().startsWith("_")) {
-                return true;
-            }
+    private String computeIdentity(Path file, FileChannel channel) throws IOException {
+        CRC32C checksum = new CRC32C();
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(CHECKSUM_BUFFER_BYTES, channel.size() + 1));
+        while (channel.read(buffer.clear()) > 0) {
+            checksum.update(buffer.flip());
         }
-        return false;
+        return "%s (bytes=%d, crc32c=%08x, fileCount=%d)"
+                .formatted(
+                        file.equals(root) ? file.getFileName() : root.relativize(file),
+                        channel.position(),
+                        checksum.getValue(),
+                        files.size());
+    }
+
+    Path findFile(PartitionOffset partition) {
+        if (partition.partition() >= files.size()) {
+            throw createChangeError(partition);
+        }
+        return files.get(partition.partition());
+    }
+
+    /** Reads all of {@code channel}. The lines must come from that channel too, because a rename can replace the path's file. */
+    void requireIdentity(PartitionOffset partition, FileChannel channel) throws IOException {
+        if (!computeIdentity(findFile(partition), channel).equals(partition.identity())) {
+            throw createChangeError(partition);
+        }
+    }
+
+    private ConnectorException createChangeError(PartitionOffset partition) {
+        return new ConnectorException("The input %s has changed since the job started: expected the file %s"
+                .formatted(root, partition.identity()));
+    }
+
+    /** Enters no hidden directory, and ignores a hidden entry that has vanished or is unreadable. */
+    private static final class FileCollector extends SimpleFileVisitor<Path> {
+        private final Path root;
+        private final List<Path> files;
+
+        FileCollector(Path root, List<Path> files) {
+            this.root = root;
+            this.files = files;
+        }
+
+        @Override
+        public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+            return isHidden(directory) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+        }
+
+        @Override
+        public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (!isHidden(file)) {
+                files.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+        }
+
+        @Override
+        public FileVisitResult visitFileFailed(Path file, IOException exception) throws IOException {
+            return isHidden(file) ? FileVisitResult.CONTINUE : super.visitFileFailed(file, exception);
+        }
+
+        private boolean isHidden(Path path) {
+            String name = String.valueOf(path.getFileName());
+            return !path.equals(root) && (name.startsWith(".") || name.startsWith("_"));
+        }
     }
 }

@@ -11,6 +11,7 @@ import io.keylane.json.JsonLinesParser;
 import io.keylane.json.LineBlock;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -150,8 +151,8 @@ final class JsonLinesReader<T> implements SourceReader<T> {
                 InputSnapshot snapshot = InputSnapshot.findOrTakeSnapshot(root);
                 for (int index = 0; index < partitions.size(); index++) {
                     PartitionOffset partition = partitions.get(index);
-                    Path file = files.findUnchangedFile(partition);
-                    splitFile(file, partition);
+                    Path file = files.findFile(partition);
+                    splitFile(files, file, partition);
                     if (index == partitions.size() - 1) {
                         // This may be the end of the source, so the check comes as late as it can.
                         waitUntilQueuedBytesAtMost(0);
@@ -171,24 +172,30 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         }
     }
 
-    private void splitFile(Path file, PartitionOffset start) throws InterruptedException {
-        try (InputStream input = InputFiles.openFile(file, format)) {
-            JsonLinesParser<T> parser = format.parseLines(input);
+    private void splitFile(InputFiles files, Path file, PartitionOffset start) throws InterruptedException {
+        try (FileChannel channel = InputFiles.openChannel(file)) {
             FileTime modificationTime = Files.getLastModifiedTime(file);
-            while (true) {
-                waitUntilQueuedBytesAtMost(MAX_QUEUED_BYTES);
-                LineBlock<T> lines = parser.readBlock(start.offset(), MAX_BATCH_RECORD_COUNT, MAX_BATCH_BYTES);
-                if (!Files.getLastModifiedTime(file).equals(modificationTime)) {
-                    throw new ConnectorException(
-                            "The input file %s was modified while the job read it".formatted(file));
-                } else if (lines.getLineCount() == 0) {
-                    return;
-                }
-                addQueuedBytes(lines.getByteCount());
-                queueBatch(new Batch<>(start.partition(), file, lines));
+            files.requireIdentity(start, channel);
+            try (InputStream input = InputFiles.openContent(file, channel, format)) {
+                queueLines(format.parseLines(input), file, start, modificationTime);
             }
         } catch (IOException exception) {
             throw InputFiles.createReadError(file, exception);
+        }
+    }
+
+    private void queueLines(JsonLinesParser<T> parser, Path file, PartitionOffset start, FileTime modificationTime)
+            throws IOException, InterruptedException {
+        while (true) {
+            waitUntilQueuedBytesAtMost(MAX_QUEUED_BYTES);
+            LineBlock<T> lines = parser.readBlock(start.offset(), MAX_BATCH_RECORD_COUNT, MAX_BATCH_BYTES);
+            if (!Files.getLastModifiedTime(file).equals(modificationTime)) {
+                throw new ConnectorException("The input file %s was modified while the job read it".formatted(file));
+            } else if (lines.getLineCount() == 0) {
+                return;
+            }
+            addQueuedBytes(lines.getByteCount());
+            queueBatch(new Batch<>(start.partition(), file, lines));
         }
     }
 

@@ -1,8 +1,10 @@
 package io.keylane.files;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
@@ -26,8 +28,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -316,6 +321,74 @@ class JsonLinesSourceTest {
         assertThat(readRows(source, partitions)).hasSize(1);
         writeFile("b.jsonl", SECOND_LINE);
         assertThatThrownBy(() -> readRows(source, partitions)).hasMessageContainingAll("has changed", "fileCount=1");
+    }
+
+    @Test
+    void readsNoLineOfFileThatIsRenamedOverTheInput() throws Exception {
+        Path file = writeFile("rows.jsonl", FIRST_LINE + " ".repeat(1 << 18));
+        Path original = Files.createLink(directory.resolve("original"), file);
+        Path replacement = writeFile("replacement", SECOND_LINE);
+        Files.setLastModifiedTime(replacement, Files.getLastModifiedTime(original));
+        var source = JsonLinesSource.create(file, FORMAT);
+        List<PartitionOffset> partitions = source.discoverPartitions();
+        List<Row> rows = new ArrayList<>();
+        recordListener = rows::add;
+
+        runDuringFileChanges(
+                () -> {
+                    for (Path target : List.of(replacement, original)) {
+                        Files.move(Files.createLink(directory.resolve("link"), target), file, ATOMIC_MOVE);
+                    }
+                },
+                () -> catchThrowableOfType(ConnectorException.class, () -> readRows(source, partitions)));
+
+        readRows(source, partitions);
+        assertThat(rows).containsOnly(ROWS.get(0));
+    }
+
+    @Test
+    void ignoresHiddenFilesThatVanish() throws Exception {
+        Path file = writeFile("a.jsonl", FIRST_LINE);
+
+        runDuringFileChanges(
+                () -> {
+                    Files.delete(writeFile(".part", ""));
+                    Files.delete(writeFile("_temporary/part", ""));
+                    Files.delete(directory.resolve("_temporary"));
+                },
+                () -> assertThat(InputFiles.listFiles(directory).getFiles()).containsExactly(file));
+    }
+
+    @Test
+    void entersNoHiddenDirectory() throws Exception {
+        writeFile("_input/a.jsonl", FIRST_LINE);
+        Files.createSymbolicLink(directory.resolve("_input/.latest"), directory.resolve("_input"));
+        Files.createDirectory(directory.resolve("_input/_temporary"));
+        Files.createSymbolicLink(directory.resolve("_input/_temporary/loop"), directory.resolve("_input"));
+
+        assertThat(readRows(directory.resolve("_input"))).containsExactly(ROWS.get(0));
+    }
+
+    private interface FileChange {
+        void changeFiles() throws IOException;
+    }
+
+    /** Repeats {@code action} while another thread repeats {@code change}. */
+    private static void runDuringFileChanges(FileChange change, Runnable action) throws Exception {
+        AtomicBoolean isFinished = new AtomicBoolean();
+        FutureTask<Void> changes = new FutureTask<>(() -> {
+            while (!isFinished.get()) {
+                change.changeFiles();
+            }
+            return null;
+        });
+        new Thread(changes).start();
+        try {
+            IntStream.range(0, 300).forEach(index -> action.run());
+        } finally {
+            isFinished.set(true);
+            changes.get();
+        }
     }
 
     @Test
