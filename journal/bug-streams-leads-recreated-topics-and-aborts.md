@@ -24,4 +24,7 @@ records and the topic was then deleted, or the deletion came first. The only tra
 It does: when it fences a producer, its `TransactionCoordinator` stores the raised epoch, and `prepareAbortOrCommit` raises it again. 4.0.1 removes the first. `ProgressLog.Entry.isAborted` is then false, which has two effects. The takeover stores a replacement, which is harmless.
 And if retention has also removed the transaction's output, the job stops instead of publishing it again. Accepting that marker would be wrong: any version writes the same one if it omits a commit marker in the progress topic and aborts the next transaction before its progress record.
 The marker's leader epoch does not separate them, because a coordinator omits markers by its own metadata, which may be stale.
+A prototype let the writer also await the progress record's own marker, and declare that with a new version of the record. No later transaction can then end it, and the expected failure passed.
+It was left out. While another producer had a transaction open in the progress topic, a publication took 76 ms instead of 16 ms (50 publications, one run each). No request tells 4.0.0 from 4.0.1, so all of 4.0 would pay that.
+By reading, it would also turn the stop into repeated output where two coordinators have decided the transaction differently.
 The guide and the README name the limit. This was read in the source of both versions, and no broker of 4.0.0 was run. The expected failure `RepeatedTakeoverTest.continuesAfterAbortThatRaisedEpochTwiceAndOutputWasDeleted` writes such markers itself.
