@@ -4,7 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
@@ -340,7 +340,9 @@ class JsonLinesSourceTest {
                         Files.move(Files.createLink(directory.resolve("link"), target), file, ATOMIC_MOVE);
                     }
                 },
-                () -> catchThrowableOfType(ConnectorException.class, () -> readRows(source, partitions)));
+                () -> assertThat(catchThrowable(() -> readRows(source, partitions)))
+                        .matches(failure ->
+                                failure == null || failure.getMessage().contains("has changed")));
 
         readRows(source, partitions);
         assertThat(rows).containsOnly(ROWS.get(0));
