@@ -19,6 +19,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,10 @@ public final class JobCode {
     private static final Pattern BUILD_METADATA = Pattern.compile(
             "META-INF/(MANIFEST\\.MF|INDEX\\.LIST|maven/.*|SIG-[^/]*|[^/]*\\.(SF|RSA|DSA|EC))",
             Pattern.CASE_INSENSITIVE);
+
+    /** Files that many jars have, and that decide nothing on a class path. */
+    private static final Pattern DESCRIPTOR =
+            Pattern.compile("(.*/)?(module-info\\.class|(LICENSE|NOTICE|DEPENDENCIES)[^/]*)");
 
     private JobCode() {}
 
@@ -92,7 +98,7 @@ public final class JobCode {
 
     /** Like {@link #selectEntries}, but also follows the {@code Class-Path} of each manifest, as the JVM does. */
     static List<Path> selectReachableEntries(Path jobEntry, List<Path> classPath, Path homeDirectory) {
-        var pendingEntries = new ArrayDeque<>(selectEntries(classPath, homeDirectory));
+        var pendingEntries = new ArrayDeque<>(sortSiblings(selectEntries(classPath, homeDirectory)));
         pendingEntries.add(jobEntry);
         Set<Path> entries = new LinkedHashSet<>();
         while (!pendingEntries.isEmpty()) {
@@ -107,6 +113,15 @@ public final class JobCode {
             }
         }
         return List.copyOf(entries);
+    }
+
+    /** Sorts the entries of each directory by name, since the order of a wildcard differs between machines. */
+    private static List<Path> sortSiblings(List<Path> classPath) {
+        Map<Path, Set<Path>> entriesByDirectory = new LinkedHashMap<>();
+        classPath.forEach(entry -> entriesByDirectory
+                .computeIfAbsent(entry.resolveSibling(""), unused -> new TreeSet<>())
+                .add(entry));
+        return entriesByDirectory.values().stream().flatMap(Set::stream).toList();
     }
 
     private static List<Path> readManifestClassPath(Path entry) throws IOException {
@@ -145,11 +160,21 @@ public final class JobCode {
                 .toList();
     }
 
-    /** The order of {@code otherEntries} does not count, since that of a wildcard differs between machines. */
+    /** The order of {@code otherEntries} counts only where it decides which of several different files is loaded. */
     static String computeHash(Path jobEntry, List<Path> otherEntries) {
         String jobChecksums = readChecksums(jobEntry).toString();
         Set<String> checksums = new TreeSet<>(Set.of(jobChecksums));
-        otherEntries.forEach(entry -> checksums.add(readChecksums(entry).toString()));
+        Map<String, Long> loadedChecksums = new HashMap<>();
+        for (Path entry : otherEntries) {
+            Map<String, Long> entryChecksums = readChecksums(entry);
+            checksums.add(entryChecksums.toString());
+            entryChecksums.forEach((name, checksum) -> {
+                long loadedChecksum = loadedChecksums.computeIfAbsent(name, unused -> checksum);
+                if (loadedChecksum != checksum && !DESCRIPTOR.matcher(name).matches()) {
+                    checksums.add(name + "=" + loadedChecksum);
+                }
+            });
+        }
         checksums.remove(Map.of().toString());
         return UUID.nameUUIDFromBytes((jobChecksums + checksums).getBytes(UTF_8))
                 .toString();

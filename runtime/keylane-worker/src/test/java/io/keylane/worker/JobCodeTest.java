@@ -2,12 +2,16 @@ package io.keylane.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +100,43 @@ class JobCodeTest {
         assertThat(JobCode.computeHash(job, List.of(first, second)))
                 .isEqualTo(JobCode.computeHash(job, List.of(second, first)))
                 .isNotIn(JobCode.computeHash(job, List.of(first)), JobCode.computeHash(job, List.of(second)));
+    }
+
+    @Test
+    void coversOrderOfLibrariesWithDifferentFilesOfOneName() throws IOException {
+        writeJar("patch.jar", Map.of("rule.txt", "2"));
+        writeJar("library.jar", Map.of("rule.txt", "1"));
+        String hash = computeReachableHash(
+                writeJar("job.jar", Map.of("META-INF/MANIFEST.MF", "Class-Path: patch.jar library.jar\n")));
+
+        Path job = writeJar("job.jar", Map.of("META-INF/MANIFEST.MF", "Class-Path: library.jar patch.jar\n"));
+
+        assertThat(computeReachableHash(job)).isNotEqualTo(hash);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"libs, reference.conf, true", "other, META-INF/LICENSE.txt, true", "other, Rule.class, false"})
+    void ignoresOrderOfWildcardAndOfLicenses(String secondDirectory, String fileName, boolean isSameVersion)
+            throws IOException {
+        assertThat(computeHashesOfBothOrders(secondDirectory, fileName)).hasSize(isSameVersion ? 1 : 2);
+    }
+
+    /** Expected to fail: the process sees the same class path as from a wildcard, whose order differs between machines. */
+    @Test
+    void failsToCoverOrderOfLibrariesInOneDirectoryOfClassPath() throws IOException {
+        Set<String> hashes = computeHashesOfBothOrders("libs", "rule.txt");
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(hashes).hasSize(2));
+    }
+
+    private Set<String> computeHashesOfBothOrders(String secondDirectory, String fileName) throws IOException {
+        Path job = writeJar("job.jar", Map.of("Job.class", "1"));
+        Path first = writeJar("libs/first.jar", Map.of(fileName, "1"));
+        Path second = writeJar(secondDirectory + "/second.jar", Map.of(fileName, "2"));
+        return Stream.of(List.of(job, first, second), List.of(job, second, first))
+                .map(classPath -> JobCode.computeHash(job, JobCode.selectReachableEntries(job, classPath, home)))
+                .collect(Collectors.toSet());
     }
 
     private String computeReachableHash(Path job) {
