@@ -207,6 +207,31 @@ class BackpressureScenarioTest {
         assertThat(cluster.getJobRecord().getCompleted().epoch()).isLessThan(30);
     }
 
+    /** The source's task owns none of the keys in some of these cases, and so cannot measure the first operator. */
+    @ParameterizedTest(name = "key={0}")
+    @ValueSource(strings = {"a", "b", "c", "d"})
+    void raisesCreditWithinFewCheckpointsIfOneKeyEmitsNothingToChainedOperator(String key) {
+        cluster.chainedFunction = new ScriptedFunction();
+        IntStream.range(0, 2000).forEach(index -> cluster.input.appendRecord(0, new Event(key, 0, "")));
+        startWorkers(2);
+
+        cluster.commitInput();
+
+        assertThat(cluster.getJobRecord().getCompleted().epoch()).isLessThan(30);
+    }
+
+    @ParameterizedTest(name = "key={0}")
+    @ValueSource(strings = {"a", "b", "c", "d"})
+    void throttlesSourceIfOneKeyFeedsSlowChainedOperator(String key) {
+        cluster.chainedFunction = new ScriptedFunction();
+        IntStream.range(0, 5000).forEach(index -> cluster.input.appendRecord(0, new Event(key, 0, "emit:call")));
+        startWorkers(2);
+        cluster.runUntil(() -> callCount > 0);
+
+        assertThat(measureLongestCheckpointGap(() -> callCount >= 400)).isLessThan(Duration.ofSeconds(4));
+        assertThat(getAttempt()).isEqualTo(1);
+    }
+
     @Test
     void doesNotRollBackForCheapRecordsBehindSlowTimersOfTheirKey() {
         callTime = Duration.ofMillis(200);

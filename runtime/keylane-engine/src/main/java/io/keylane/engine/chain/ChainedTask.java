@@ -213,9 +213,14 @@ final class ChainedTask implements TaskInput {
 
         @Override
         public void receiveBarrier(long epoch) {
+            receiveBarrier(epoch, 0);
+        }
+
+        @Override
+        public void receiveBarrier(long epoch, long jobBytes) {
             callFragments(() -> {
                 inputs.get(index).deliverEpoch(epoch, fragments.get(index + 1));
-                credits.receiveBarrier(index);
+                credits.receiveBarrier(index, jobBytes, fragments.get(index));
                 credits.updateFragments(fragments);
             });
         }

@@ -25,6 +25,9 @@ final class FragmentCredits {
 
     private final long[] inFlightBytes;
 
+    /** Like {@code sentEpochBytes}, for what all tasks have sent. An epoch is added when its barrier arrives. */
+    private final List<ArrayDeque<Long>> jobEpochBytes = new ArrayList<>();
+
     FragmentCredits(int exchangeCount, long initialCreditBytes) {
         exchangeCreditBytes = new long[exchangeCount];
         Arrays.fill(exchangeCreditBytes, initialCreditBytes);
@@ -32,6 +35,7 @@ final class FragmentCredits {
         inFlightBytes = new long[exchangeCount];
         while (sentEpochBytes.size() < exchangeCount - 1) {
             sentEpochBytes.add(new ArrayDeque<>());
+            jobEpochBytes.add(new ArrayDeque<>());
         }
     }
 
@@ -44,11 +48,15 @@ final class FragmentCredits {
         }
     }
 
-    /** An aligned barrier shows that all tasks have drained the fragment before {@code exchangeIndex}. */
-    void receiveBarrier(int exchangeIndex) {
+    /** An aligned barrier shows that all tasks have drained {@code sender}, the fragment before {@code exchangeIndex}. */
+    void receiveBarrier(int exchangeIndex, long jobBytes, Task sender) {
+        if (exchangeIndex < jobEpochBytes.size()) {
+            jobEpochBytes.get(exchangeIndex).addLast(jobBytes);
+        }
         if (exchangeIndex > 0) {
             inFlightBytes[exchangeIndex - 1] -=
                     sentEpochBytes.get(exchangeIndex - 1).removeFirst();
+            sender.recordJobOutput(jobEpochBytes.get(exchangeIndex - 1).removeFirst(), jobBytes);
         }
     }
 

@@ -13,9 +13,11 @@ import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,6 +60,11 @@ public final class Exchange {
     private final List<OutputCredits> creditsByFlow;
     private final EpochAligner sendAligner;
     private final EpochAligner receiveAligner;
+
+    /** What the workers that have closed an epoch have sent in it, until its barrier is aligned. */
+    private final Map<Long, Long> jobBytesByEpoch = new HashMap<>();
+
+    private long sentEpochBytes;
     private long latestWatermark = Long.MIN_VALUE;
     private long latestIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
 
@@ -214,6 +221,9 @@ public final class Exchange {
             }
             credits.adjustCredits();
         }
+        if (element.closesEpoch()) {
+            jobBytesByEpoch.merge(element.epoch(), element.epochBytes(), Long::sum);
+        }
         receiveAligner.addInput(
                 senderIndex,
                 element.epoch(),
@@ -260,7 +270,8 @@ public final class Exchange {
 
     private void flushBuffer(PeerBuffer buffer, boolean closesEpoch) {
         if (!isClosed) {
-            buffer.flushElement(sendAligner.getOpenEpoch(), latestWatermark, latestIdleLimit, closesEpoch);
+            buffer.flushElement(
+                    sendAligner.getOpenEpoch(), latestWatermark, latestIdleLimit, closesEpoch, sentEpochBytes);
         }
     }
 
@@ -270,6 +281,7 @@ public final class Exchange {
             for (RecordChunk chunk : chunks) {
                 OutputCredits credits = creditsByFlow.get(chunk.flowIndex());
                 credits.recordSentBytes(localIndex, chunk.task(), PendingBytes.countChunk(chunk));
+                sentEpochBytes += PendingBytes.countChunk(chunk);
                 int peerIndex = workerIndexesByTask[chunk.task()];
                 PeerBuffer buffer = buffers.get(peerIndex);
                 long bufferedBytes = buffer.addChunk(
@@ -297,6 +309,7 @@ public final class Exchange {
         public void handleBarrier(long epoch) {
 
             flushBuffers(true);
+            sentEpochBytes = 0;
         }
     }
 
@@ -320,7 +333,8 @@ public final class Exchange {
 
         @Override
         public void handleBarrier(long epoch) {
-            localTasks.forEach(task -> task.receiveBarrier(epoch));
+            long jobBytes = Objects.requireNonNull(jobBytesByEpoch.remove(epoch));
+            localTasks.forEach(task -> task.receiveBarrier(epoch, jobBytes));
         }
     }
 }

@@ -19,6 +19,11 @@ public interface ExchangeReceiver {
     /** Delivers the aligned barrier of the next epoch, after all chunks of that epoch. */
     public void receiveBarrier(long epoch);
 
+    /** Delivers that barrier with {@code jobBytes}, the pending bytes that all workers have sent in its epoch. */
+    default void receiveBarrier(long epoch, long jobBytes) {
+        receiveBarrier(epoch);
+    }
+
     /** Lets the task emit {@code byteCount} chunk bytes of one flow beyond its current credit, or fewer if it is negative. */
     void grantOutputCredit(int flowIndex, long byteCount);
 }

@@ -58,12 +58,12 @@ final class PeerBuffer {
     }
 
     /** Sends an element unless it would tell the peer nothing that it needs. */
-    void flushElement(long epoch, long watermark, long idleLimit, boolean closesEpoch) {
+    void flushElement(long epoch, long watermark, long idleLimit, boolean closesEpoch, long epochBytes) {
         if (chunks.isEmpty() && watermark == sentWatermark && idleLimit == sentIdleLimit && !closesEpoch && !isDue) {
             return;
         }
         var element = new StreamElement(
-                epoch, chunks, watermark, closesEpoch, grantSupplier.get(), idleLimit, tokenSupplier.get());
+                epoch, chunks, watermark, closesEpoch, grantSupplier.get(), idleLimit, tokenSupplier.get(), epochBytes);
         chunks = new ArrayList<>();
         serializedBytes = 0;
         Arrays.fill(pendingBytesByGrant, 0);

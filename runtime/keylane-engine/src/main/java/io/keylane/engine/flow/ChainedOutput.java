@@ -23,6 +23,7 @@ public final class ChainedOutput {
     /** The records that {@code bytesPerRecordByte} covers. Its initial value counts as one, so that few records correct it. */
     private double measuredRecordCount = 1;
 
+    private long epochRecordCount;
     private long roundTimerBytes;
     private long roundRecordBytes;
 
@@ -72,7 +73,20 @@ public final class ChainedOutput {
             measuredRecordCount =
                     Math.min(MEAN_INVOCATION_COUNT, measuredRecordCount + recordFlow.getRoundFinishedCount());
             roundRecordBytes = 0;
+            epochRecordCount += recordFlow.getRoundFinishedCount();
         }
+    }
+
+    /**
+     * Takes the input and output of all tasks in one epoch as the measurement if this task has had few records: its sources
+     * also feed the keys of other tasks. That output includes the timers', so it raises the mean only to its initial value.
+     */
+    public void recordJobOutput(long inputBytes, long outputBytes) {
+        if (inputBytes > 0 && epochRecordCount < MEAN_INVOCATION_COUNT) {
+            double maxRatio = epochRecordCount == 0 ? Math.max(1, bytesPerRecordByte) : bytesPerRecordByte;
+            bytesPerRecordByte = (bytesPerRecordByte + Math.min(maxRatio, (double) outputBytes / inputBytes)) / 2;
+        }
+        epochRecordCount = 0;
     }
 
     /** The output of records does not count, so that records and timers both advance whenever there is credit. */

@@ -119,6 +119,13 @@ public final class Task implements TaskInput, ExchangeReceiver {
         }
     }
 
+    /** See {@link ChainedOutput#recordJobOutput}. */
+    public void recordJobOutput(long inputBytes, long outputBytes) {
+        if (parts.chainedOutput != null) {
+            parts.chainedOutput.recordJobOutput(inputBytes, outputBytes);
+        }
+    }
+
     /** Returns the input of this fragment of a chained job whose output would use {@code outputCreditBytes}. */
     public long computeInputCredit(long outputCreditBytes) {
         return parts.chainedOutput == null

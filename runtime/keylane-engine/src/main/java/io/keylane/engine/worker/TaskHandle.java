@@ -67,13 +67,18 @@ final class TaskHandle {
 
             @Override
             public void receiveBarrier(long epoch) {
+                receiveBarrier(epoch, 0);
+            }
+
+            @Override
+            public void receiveBarrier(long epoch, long jobBytes) {
                 callTask(
                         target -> {
                             // The barriers between chained operators belong to the drain.
                             if (exchangeIndex == 0) {
                                 phases.recordStep(PhaseRecorder.Step.ALIGNED, epoch);
                             }
-                            target.getReceiver(exchangeIndex).receiveBarrier(epoch);
+                            target.getReceiver(exchangeIndex).receiveBarrier(epoch, jobBytes);
                         },
                         true);
             }

@@ -40,6 +40,7 @@ public sealed interface ExchangeMessage extends Message {
      *     receiver must pause its sources
      * @param idleLimit the highest watermark that the sender's partitions with an idle timeout permit
      * @param token null unless the workers separate large records in this attempt
+     * @param epochBytes the pending bytes of {@code epoch} that the sender has sent to all workers so far
      */
     record StreamElement(
             long epoch,
@@ -48,7 +49,8 @@ public sealed interface ExchangeMessage extends Message {
             boolean closesEpoch,
             long[] grants,
             long idleLimit,
-            @Nullable AdmissionToken token) {}
+            @Nullable AdmissionToken token,
+            long epochBytes) {}
 
     /**
      * Carries the element with index {@code sequenceNumber}, counted from 0.
