@@ -19,6 +19,9 @@ public final class EffectBudget {
     /** The heap size of a small entry in the write set, the cache and its index, and the segment. */
     private static final int ENTRY_HEAP_BYTES = 128;
 
+    /** The heap that a point read needs, with its response and a write of the same entry. */
+    private static final int READ_HEAP_BYTES = 320;
+
     /** Keeps a segment far below the longest array. */
     public static final int MAX_WRITE_BYTES = 1 << 30;
 
@@ -77,6 +80,11 @@ public final class EffectBudget {
     /** Returns the most entries and timer changes of one record. {@code isSorted} if a tree also holds a copy of each entry. */
     public long getMaxWriteCount(boolean isSorted) {
         return heapBytes / 2 / (isSorted ? 2 * ENTRY_HEAP_BYTES : ENTRY_HEAP_BYTES);
+    }
+
+    /** Returns the most point reads of one record. */
+    public long getMaxReadCount() {
+        return heapBytes / READ_HEAP_BYTES;
     }
 
     /** Returns what {@code entryCount} entries add to their serialized size in the budgets, which allow for two copies of each byte. */

@@ -84,6 +84,9 @@ public final class Invocation {
     /** The number of callbacks that have started. */
     int callbackCount;
 
+    /** The point reads, which all stay in memory until this finishes. */
+    int pointReadCount;
+
     int outstandingReadCount;
 
     @Nullable

@@ -148,6 +148,7 @@ class RequestReader implements StateReader {
     }
 
     private <V> StateFuture<V> requestEntry(State<V> state) {
+        SizeLimits.checkReadCount(++getInvocation().pointReadCount, services.budget.getMaxReadCount());
         Serializer<V> serializer = getInvocation().key.operator.getValueSerializer(state);
         return loader.requestEntry(getInvocation(), writeSet, keyWriter.toByteArray(), serializer);
     }

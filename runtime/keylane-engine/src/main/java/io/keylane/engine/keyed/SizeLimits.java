@@ -46,6 +46,15 @@ public final class SizeLimits {
         }
     }
 
+    /** Like {@link #checkWriteSize}, for point reads. */
+    static void checkReadCount(int readCount, long maxCount) {
+        if (readCount > maxCount) {
+            throw new UnattributedException(new IllegalStateException(
+                    "One record or timer reads over %d entries or records of a window, which fill the worker's heap. Raise -Xmx"
+                            .formatted(maxCount)));
+        }
+    }
+
     static void checkOutputSize(int byteCount) {
         checkSize("output of one record", byteCount, MAX_OUTPUT_BYTES);
     }

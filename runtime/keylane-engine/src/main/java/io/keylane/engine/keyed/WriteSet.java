@@ -26,6 +26,9 @@ final class WriteSet {
     /** See {@link EpochQueue#SEGMENT_CHUNK_BYTES}. */
     private static final int CHUNK_BYTES = 2 << 20;
 
+    /** Overwritten entries are removed once the effects times this would need a reservation. */
+    private static final long DEDUPLICATION_FACTOR = 8;
+
     record TimerChange(byte[] timerKey, boolean isSet) {}
 
     /** Puts and deletes in the format of {@code Entries}. Only the last chunk may be empty. */
@@ -111,9 +114,10 @@ final class WriteSet {
     /** Returns false if the effects may not grow further, and from then on even if they shrink. A shadow may never have large ones. */
     boolean tryReserveMemory(LargeRecordBudget budget, Invocation invocation) {
         if (entryCount + timerChanges.size() > 1
-                && budget.needsReservation(computeEffectBytes())
+                && budget.needsReservation(DEDUPLICATION_FACTOR * computeEffectBytes())
                 && hasGrownSince(reservedStateBytes)) {
-            // A reservation lasts until the checkpoint, and overwritten entries do not.
+            // A reservation lasts until the checkpoint, and overwritten entries do not. Below it, no budget counts
+            // them.
             removeOverwrittenEntries();
             reservedStateBytes = getStateBytes();
         }

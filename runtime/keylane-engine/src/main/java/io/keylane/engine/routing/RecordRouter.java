@@ -123,7 +123,7 @@ public final class RecordRouter {
         try {
             key = operation.keySerializer().read(new ByteReader(keyBytes));
             input = operation.recordSerializer().read(new ByteReader(chunk.getArray(), recordOffset, recordLength));
-        } catch (Exception exception) {
+        } catch (Throwable exception) {
             throw new OperatorException(operation.name(), operator.locateRecord(partition, offset), exception);
         }
         int keyHash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);

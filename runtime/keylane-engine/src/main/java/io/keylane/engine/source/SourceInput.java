@@ -95,7 +95,7 @@ final class SourceInput implements SourceOutput<Object> {
                 if (!rejectionHandler.handleFailure(input, failure)) {
                     throw failure;
                 }
-            } catch (Exception exception) {
+            } catch (Throwable exception) {
                 throw new OperatorException(operation.name(), getCurrentLocation(), exception);
             }
         }

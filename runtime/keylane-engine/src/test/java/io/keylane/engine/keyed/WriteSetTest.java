@@ -54,6 +54,20 @@ class WriteSetTest {
         assertThat(writeSet.tryReserveMemory(largeRecords, invocation)).isFalse();
     }
 
+    @Test
+    void removesOverwrittenEntriesBeforeTheyNeedReservation() {
+        int heapBytes = 1 << 20;
+        LargeRecordBudget largeRecords = new EffectBudget(Long.MAX_VALUE, 1, heapBytes).startAttempt(0, 1, List.of());
+        WriteSet writeSet = new WriteSet();
+
+        for (int index = 0; index < 100; index++) {
+            putValue(writeSet, 0, new byte[1000]);
+            assertThat(writeSet.tryReserveMemory(largeRecords, null)).isTrue();
+        }
+
+        assertThat(writeSet.getStateBytes()).isLessThan(heapBytes / 32);
+    }
+
     private static void putValue(WriteSet writeSet, int index, byte[] value) {
         byte[] key = {(byte) index};
         Entries.writeCell(writeSet.beginEntry(key, key.length, false), value, 0, value.length, State.NO_EXPIRY);

@@ -12,9 +12,11 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import io.keylane.api.window.Windows;
 import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import io.keylane.protocol.Failure;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -155,6 +157,39 @@ class TaskFailureTest {
 
         assertThat(scenario.runUntilFailure().message()).contains("StackOverflowError");
         assertThat(scenario.cluster.getPositions().get(0).offset()).isZero();
+    }
+
+    record Undecodable(String key) {
+        Undecodable {
+            if (StackWalker.getInstance()
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getMethodName().equals("read")))) {
+                throw new AssertionError();
+            }
+        }
+    }
+
+    @Test
+    void namesOperatorWhoseRecordThrowsErrorWhenDecoded() {
+        TaskScenario scenario = new TaskScenario(
+                events -> events.map(event -> new Undecodable(event.key()))
+                        .keyBy(Undecodable::key, Serializers.STRING, Serializers.forRecord(Undecodable.class))
+                        .window(Windows.createTumbling(Duration.ofSeconds(1)), unused -> 0)
+                        .countRecords("first")
+                        .map(result -> result.key())
+                        .keyBy(key -> key, Serializers.STRING, Serializers.STRING)
+                        .window(Windows.createTumbling(Duration.ofSeconds(1)), unused -> 0)
+                        .countRecords("second")
+                        .map(Object::toString),
+                TaskScenario.DEFAULT_LIMITS,
+                TaskTiming.DEFAULT);
+        scenario.sendEvent("key", 0, "");
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.message()).contains("AssertionError");
+        assertThat(failure.operator()).isEqualTo("first");
+        assertThat(failure.offset()).isZero();
     }
 
     private static Arguments createCase(String name, String expectedText, Callback<String> callback) {

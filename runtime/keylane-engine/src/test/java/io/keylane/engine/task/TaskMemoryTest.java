@@ -144,6 +144,20 @@ class TaskMemoryTest {
     }
 
     @Test
+    void namesRecordWhoseReadsExceedSmallHeap() {
+        TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
+        scenario.sendEvent("key", 0, "get-each 3000");
+        scenario.sendEvent("key", 0, "get-each 3000");
+        scenario.commitInput();
+        scenario.sendEvent("key", 0, "get-each 4000");
+
+        Failure failure = scenario.runUntilFailure();
+
+        assertThat(failure.offset()).isEqualTo(2);
+        assertThat(failure.message()).contains("One record or timer reads");
+    }
+
+    @Test
     void namesRecordWhoseSmallEntriesExceedSmallHeap() {
         TaskScenario scenario = startScenario(new EffectBudget(Long.MAX_VALUE, 1, MEBIBYTE));
         scenario.sendEvent("key", 0, "put 4000 1");
@@ -646,6 +660,10 @@ class TaskMemoryTest {
             case "get" -> {
                 StateFuture<byte[]> value = reader.read(MAP, Integer.parseInt(words.get(1)));
                 yield context -> context.emit(value.get() == null ? "absent" : "length " + value.get().length);
+            }
+            case "get-each" -> {
+                IntStream.range(0, Integer.parseInt(words.get(1))).forEach(index -> reader.read(MAP, index));
+                yield context -> {};
             }
             case "sum" -> sumValueLengths(reader);
             case "read" -> {
