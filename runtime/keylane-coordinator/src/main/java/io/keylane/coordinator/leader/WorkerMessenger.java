@@ -41,7 +41,9 @@ final class WorkerMessenger {
     private void sendAssignment(WorkerSession session, JobRecord job) {
         if (job.lifecycle().isActive() && !job.hasAttemptCompletedCheckpoint()) {
             session.assignmentNanos = context.clock.getNanos();
-            context.sendMessage(session.getName(), job.toAssignment());
+            context.sendMessage(
+                    session.getName(),
+                    job.toAssignment().withDiscardedInstanceIds(context.state.listDiscardedInstanceIds()));
         }
     }
 

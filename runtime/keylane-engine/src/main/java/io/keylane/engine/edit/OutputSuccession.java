@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -166,24 +165,20 @@ public record OutputSuccession(
     }
 
     private boolean isDiscarded(StreamProgress marker) {
-        return discardedIds.stream().anyMatch(id -> toRecordIndex(id) == marker.recordIndex());
+        return discardedIds.stream().anyMatch(id -> StreamProgress.toMarkerIndex(id) == marker.recordIndex());
     }
 
     /** {@code instanceId} may come from an edited header. */
     private static boolean isSameInstance(StreamProgress marker, String instanceId) {
         try {
-            return marker.recordIndex() == toRecordIndex(instanceId);
+            return marker.recordIndex() == StreamProgress.toMarkerIndex(instanceId);
         } catch (IllegalArgumentException otherId) {
             return false;
         }
     }
 
-    private static long toRecordIndex(String instanceId) {
-        return UUID.fromString(instanceId).getLeastSignificantBits();
-    }
-
     private StreamProgress createMarker(int attempt, String successorId) {
-        return new StreamProgress(attempt, savepoint.epoch() + 1, toRecordIndex(successorId));
+        return new StreamProgress(attempt, savepoint.epoch() + 1, StreamProgress.toMarkerIndex(successorId));
     }
 
     private static boolean isReservation(byte[] progress) {

@@ -3,6 +3,7 @@ package io.keylane.engine.output;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /**
@@ -43,6 +44,11 @@ public record StreamProgress(int attempt, long epoch, long recordIndex, int stre
         ByteReader reader = new ByteReader(bytes, 1, checkedBytes - 1);
         return new StreamProgress(
                 reader.readInt(), reader.readLong(), reader.readLong(), version == 1 ? 0 : reader.readInt());
+    }
+
+    /** Returns the record index with which a marker names the restored job. */
+    public static long toMarkerIndex(String instanceId) {
+        return UUID.fromString(instanceId).getLeastSignificantBits();
     }
 
     public byte[] encodeProgress() {

@@ -60,6 +60,10 @@ final class StreamTakeover {
     /** Continues after the stream's stored progress, or calls {@code onConflict} with why publishing is unsafe. */
     void resumeFromProgress(Optional<StreamProgress> storedProgress, Consumer<String> onConflict) {
         StreamProgress progress = storedProgress.orElse(null);
+        if (progress != null && isMarkerOfDiscardedRestore(progress)) {
+            resumeFromMarker(progress, onConflict);
+            return;
+        }
         String conflict = findConflict(progress);
         if (conflict != null) {
             onConflict.accept(conflict);
@@ -87,10 +91,35 @@ final class StreamTakeover {
                 && (progress.epoch() > publishedEpoch || (hasPosition && !isBehindDeletedOutput(progress)));
     }
 
+    private boolean isMarkerOfDiscardedRestore(StreamProgress progress) {
+        return progress.attempt() >= StreamProgress.RESERVED_ATTEMPT
+                && assignment.takeover().discardedInstanceIds().stream()
+                        .anyMatch(id -> StreamProgress.toMarkerIndex(id) == progress.recordIndex());
+    }
+
+    /**
+     * A restore retires a stream only if exactly the output before the marker's epoch is published, and reserves one only if it has no
+     * progress. The marker is replaced, because the coordinators forget discarded restores.
+     */
+    private void resumeFromMarker(StreamProgress marker, Consumer<String> onConflict) {
+        if (marker.attempt() == StreamProgress.RESERVED_ATTEMPT) {
+            resumeFromProgress(Optional.empty(), onConflict);
+            return;
+        }
+        var progress = new StreamProgress(parent.attempt(), marker.epoch(), 0);
+        String conflict = findConflict(progress);
+        if (conflict != null) {
+            onConflict.accept(conflict);
+        } else {
+            publisher.accept(
+                    new Transaction(List.of(), progress), () -> resumeFromProgress(Optional.of(progress), onConflict));
+        }
+    }
+
     private @Nullable String findConflict(@Nullable StreamProgress progress) {
         if (progress != null && progress.attempt() >= StreamProgress.RESERVED_ATTEMPT) {
             return ("Output stream %d is ahead of attempt=%d, because a job that was restored from a savepoint has continued"
-                            + " it. This job would repeat that job's output.")
+                            + " it. This job would repeat that job's output. If that restore has failed, repeat it, or discard it and restart a worker.")
                     .formatted(streamIndex, assignment.attempt());
         }
         if (progress != null && (progress.attempt() >= assignment.attempt() || isBeyondParent(progress))) {

@@ -49,6 +49,7 @@ class PublisherTest {
     private List<FakeStorageNode> storageNodes = FakeStorageNode.startNodes(cluster, 3);
     private int processCount;
     private List<StreamPosition> streamPositions = List.of();
+    private List<String> discardedIds = List.of();
 
     static IntStream generateSeeds() {
         return IntStream.range(0, 200);
@@ -215,6 +216,56 @@ class PublisherTest {
         if (!starts) {
             assertSingleFailure(true, "restored from a savepoint");
         }
+    }
+
+    /** The savepoint has epoch 1, and epoch 2 is unpublished. With {@code parentEpoch} 0, the job's data is older than the savepoint. */
+    @ParameterizedTest
+    @CsvSource({"true, 2, ''", "false, 2, restored from a savepoint", "true, 0, is at attempt=1 epoch=2"})
+    void continuesRetiredStreamsOnlyAfterRestoreWasDiscarded(
+            boolean isDiscarded, long parentEpoch, String expectedFailure) {
+        List<Publisher> publishers = startFirstAttempt();
+        for (int index = 0; index < STREAM_COUNT; index++) {
+            addEpoch(publishers.get(index), index, 1, 1, 0);
+            addEpoch(publishers.get(index), index, 2, index == 1 ? 0 : 1, 0);
+            publishers.get(index).completeCheckpoint(1);
+        }
+        cluster.runFor(SETTLE_TIME);
+        String restoreId = new UUID(0, 1).toString();
+        assertThat(new OutputSuccession(destination, "instance", new CheckpointId(1, 1), STREAM_COUNT)
+                        .findRepeatedOutput(restoreId, true))
+                .isNull();
+        discardedIds = List.of(isDiscarded ? restoreId : new UUID(0, 2).toString());
+
+        Publisher successor = startSingleWorker(2, new CheckpointId(1, parentEpoch));
+
+        assertThat(successor.isTakeoverComplete()).isEqualTo(expectedFailure.isEmpty());
+        for (int index = 0; index < STREAM_COUNT; index++) {
+            int attempt = StreamProgress.decodeProgress(destination.progressByStream.get(index))
+                    .attempt();
+            assertThat(attempt == StreamProgress.RETIRED_ATTEMPT).isEqualTo(!expectedFailure.isEmpty());
+            assertThat(destination.getRecords(index))
+                    .isEqualTo(
+                            expectedFailure.isEmpty()
+                                    ? expectedRecords.get(index)
+                                    : expectedRecords.get(index).subList(0, 1));
+        }
+        if (!expectedFailure.isEmpty()) {
+            assertThat(failures.get(0).message()).contains(expectedFailure);
+        }
+    }
+
+    @Test
+    void startsAfterRestoreOfItsFirstSavepointWasDiscarded() {
+        var imported = new CheckpointId(1, 1);
+        String restoreId = new UUID(0, 1).toString();
+        new OutputSuccession(destination, "instance", imported, 0).findRepeatedOutput(restoreId, true);
+        var takeover = new ControlMessage.Takeover(1, List.of(), 1, List.of(), List.of(restoreId));
+        Publisher publisher =
+                createPublisher(TestAssignments.createAssignment(3, imported, 1, 2, takeover), 0, destination);
+        publisher.start();
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(publisher.isTakeoverComplete()).isTrue();
     }
 
     @Test
@@ -432,7 +483,7 @@ class PublisherTest {
     private ControlMessage.Assignment createAssignment(
             int attempt, CheckpointId parent, int workerCount, long publishedEpoch) {
         var takeover = new ControlMessage.Takeover(
-                STREAM_COUNT, attempt == 1 ? List.of() : OUTBOX_SHARDS, publishedEpoch, streamPositions);
+                STREAM_COUNT, attempt == 1 ? List.of() : OUTBOX_SHARDS, publishedEpoch, streamPositions, discardedIds);
         return TestAssignments.createAssignment(attempt, parent, workerCount, 2, takeover);
     }
 

@@ -253,8 +253,18 @@ public sealed interface ControlMessage extends Message {
      *     empty if that attempt had no sink
      * @param publishedEpoch the epoch through which all output is known to be visible
      * @param streams for each stream of the parent's attempt; empty if unknown
+     * @param discardedInstanceIds those of the cluster's last imports that were discarded, whose markers continue nothing
      */
-    record Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch, List<StreamPosition> streams) {}
+    record Takeover(
+            int streamCount,
+            List<int[]> outboxShards,
+            long publishedEpoch,
+            List<StreamPosition> streams,
+            List<String> discardedInstanceIds) {
+        public Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch, List<StreamPosition> streams) {
+            this(streamCount, outboxShards, publishedEpoch, streams, List.of());
+        }
+    }
 
     /**
      * Starts an attempt. A worker that is not listed with its incarnation ends its tasks and stands by.
@@ -281,7 +291,31 @@ public sealed interface ControlMessage extends Message {
             Map<String, Integer> sinkPartitionCounts,
             List<SkippedRecord> skippedRecords,
             Map<String, List<Integer>> formerPartitionCounts)
-            implements ControlMessage {}
+            implements ControlMessage {
+        public Assignment withDiscardedInstanceIds(List<String> instanceIds) {
+            return new Assignment(
+                    jobId,
+                    jobInstanceId,
+                    attempt,
+                    parent,
+                    workers,
+                    keyGroupOwners,
+                    keyGroupWatermarks,
+                    partitions,
+                    catalog,
+                    placement,
+                    new Takeover(
+                            takeover.streamCount,
+                            takeover.outboxShards,
+                            takeover.publishedEpoch,
+                            takeover.streams,
+                            instanceIds),
+                    eventTime,
+                    sinkPartitionCounts,
+                    skippedRecords,
+                    formerPartitionCounts);
+        }
+    }
 
     /** Sent to a worker or storage node whose report has an older placement version. */
     record PlacementUpdate(int jobId, Placement placement) implements ControlMessage {}
