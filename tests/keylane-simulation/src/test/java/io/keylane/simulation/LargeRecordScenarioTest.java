@@ -74,13 +74,85 @@ class LargeRecordScenarioTest {
         int oldAttempt = getAttempt();
 
         cluster.input.appendRecord(0, new Event("last", 10, ""));
-        cluster.simulation.runUntil(
-                () -> cluster.getOutputs().size()
-                                + cluster.destination.getRecords(1).size()
-                        == BURST_COUNT,
-                Duration.ofSeconds(60));
+        cluster.simulation.runUntil(() -> countOutputs() == BURST_COUNT, Duration.ofSeconds(60));
 
         assertThat(getAttempt()).isEqualTo(oldAttempt + 1);
+    }
+
+    @Test
+    void rollsBackOnceForLargeTimersAmongCheapOnes() {
+        int cheapCount = 250;
+        int largeCount = 15;
+        startCluster(1);
+        appendRecords(0, cheapCount, "cheap-timer");
+        IntStream.range(0, largeCount)
+                .forEach(index -> cluster.input.appendRecord(0, new Event("large-" + index, index, "timer")));
+        int oldAttempt = getAttempt();
+
+        cluster.input.appendRecord(0, new Event("last", 100, ""));
+        cluster.simulation.runUntil(() -> countOutputs() == largeCount, Duration.ofSeconds(60));
+
+        assertThat(getAttempt()).isEqualTo(oldAttempt + 1);
+    }
+
+    @Test
+    void catchesUpAfterBurstDespiteLargeRecordEveryFiveSeconds() {
+        assertThat(measureLagAfterBurst(50)).isLessThan(200);
+    }
+
+    /** Expected to fail: each large record lowers the token's limit as fast as the cheap ones raise it. */
+    @Test
+    void failsToCatchUpAfterBurstWithLargeRecordEverySecond() {
+        long lagRecordCount = measureLagAfterBurst(10);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(lagRecordCount).isLessThan(200));
+    }
+
+    @ParameterizedTest(name = "delayMillis={0} cutMillis={1}")
+    @CsvSource({"0,300", "500,800", "50,3000"})
+    void passesTokenAfterCutBetweenWorkers(int delayMillis, int cutMillis) {
+        int partitionCount = 4;
+        startCluster(partitionCount);
+        int oldAttempt = getAttempt();
+        IntStream.range(0, partitionCount).forEach(partition -> appendRecords(partition, BURST_COUNT / 2, "write"));
+        IntStream.range(0, partitionCount).forEach(partition -> appendRecords(partition, 3000, ""));
+        cluster.runUntil(() -> getAttempt() > oldAttempt);
+        cluster.simulation.runFor(Duration.ofMillis(delayMillis));
+
+        cluster.simulation.getNetwork().partition(List.of("worker-0"), List.of("worker-1"));
+        cluster.simulation.runFor(Duration.ofMillis(cutMillis));
+        cluster.simulation.getNetwork().healPartitions();
+
+        commitInput(Duration.ofSeconds(30));
+        appendRecords(0, 10_000, "");
+        commitInput(Duration.ofSeconds(2));
+        assertThat(countOutputs()).isEqualTo(partitionCount * BURST_COUNT / 2);
+    }
+
+    /** Returns the uncommitted records after 20 s of 200 cheap records per second, and a large one per {@code intervalTickCount} times 100 ms. */
+    private long measureLagAfterBurst(int intervalTickCount) {
+        int partitionCount = 4;
+        startCluster(partitionCount);
+        IntStream.range(0, BURST_COUNT)
+                .forEach(index ->
+                        cluster.input.appendRecord(index % partitionCount, new Event("large-" + index, 0, "write")));
+        for (int tickCount = 1; tickCount <= 200; tickCount++) {
+            IntStream.range(0, partitionCount).forEach(partition -> appendRecords(partition, 5, ""));
+            appendRecords(0, tickCount % intervalTickCount == 0 ? 1 : 0, "write");
+            cluster.simulation.runFor(Duration.ofMillis(100));
+        }
+        return countInputRecords() - cluster.countCommittedRecords();
+    }
+
+    private int countOutputs() {
+        return cluster.getOutputs().size() + cluster.destination.getRecords(1).size();
+    }
+
+    private long countInputRecords() {
+        return IntStream.range(0, cluster.input.getPartitionCount())
+                .mapToLong(cluster.input::getEndOffset)
+                .sum();
     }
 
     private void startCluster(int partitionCount) {
@@ -99,9 +171,7 @@ class LargeRecordScenarioTest {
     }
 
     private void commitInput(Duration timeout) {
-        long recordCount = IntStream.range(0, cluster.input.getPartitionCount())
-                .mapToLong(cluster.input::getEndOffset)
-                .sum();
+        long recordCount = countInputRecords();
         cluster.simulation.runUntil(() -> cluster.countCommittedRecords() == recordCount, timeout);
     }
 
@@ -119,14 +189,15 @@ class LargeRecordScenarioTest {
         public Callback<String> processRecord(String key, Event event, StateReader reader) {
             return switch (event.text()) {
                 case "write" -> LargeWriter::writeValue;
-                case "timer" -> context -> context.setTimer(1, "");
+                case "timer" -> context -> context.setTimer(event.timeMillis() + 1, "");
+                case "cheap-timer" -> context -> context.setTimer(1, "cheap");
                 default -> context -> {};
             };
         }
 
         @Override
         public Callback<String> processTimer(String key, Timer timer, StateReader reader) {
-            return LargeWriter::writeValue;
+            return timer.tag().isEmpty() ? LargeWriter::writeValue : context -> {};
         }
 
         private static void writeValue(KeyContext<String> context) {

@@ -42,6 +42,17 @@ public final class AdmissionTokenRing {
             return isLimiting ? requestToken(this, epoch) : Long.MAX_VALUE;
         }
 
+        /** Timers have no marks. So while the ring limits, each starts only when the previous one has shown its size. */
+        public boolean tryAdmitTimer(long epoch, long unfinishedCount) {
+            if (!isLimiting) {
+                return true;
+            } else if (unfinishedCount > 0 || requestToken(this, epoch) == 0) {
+                return false;
+            }
+            useToken(this, 1);
+            return true;
+        }
+
         public void recordAdmission(long recordCount) {
             if (isLimiting) {
                 useToken(this, recordCount);
@@ -156,9 +167,14 @@ public final class AdmissionTokenRing {
         updateHolder();
     }
 
+    /**
+     * A local holder admits nothing more with this token. A limit that has risen falls by only one cycle, so that single large
+     * records every few cycles do not keep the ring running.
+     */
     synchronized void recordLargeRecord() {
+        remainingCount = 0;
         if (useCount < endUseCount && countCycles() < BURST_CYCLE_COUNT) {
-            resetLimit();
+            setCycleOrigin(countCycles() < MIN_LIMIT_CYCLE_COUNT ? useCount : largeRecordUseCount + cycleUseCount);
         }
     }
 
@@ -229,7 +245,11 @@ public final class AdmissionTokenRing {
     }
 
     private void resetLimit() {
-        largeRecordUseCount = useCount;
-        endUseCount = Math.max(endUseCount, useCount + (long) END_CYCLE_COUNT * cycleUseCount);
+        setCycleOrigin(useCount);
+    }
+
+    private void setCycleOrigin(long originUseCount) {
+        largeRecordUseCount = originUseCount;
+        endUseCount = Math.max(endUseCount, originUseCount + (long) END_CYCLE_COUNT * cycleUseCount);
     }
 }

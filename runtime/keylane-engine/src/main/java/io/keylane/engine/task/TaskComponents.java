@@ -266,13 +266,9 @@ final class TaskComponents {
 
     private boolean hasBudgetForTimer() {
         InputFlow flow = flows.getTimerFlow();
-        boolean hasBudget = budgets.canAdmitNewWork(flow)
+        return budgets.canAdmitNewWork(flow)
                 && (chainedOutput == null || chainedOutput.hasCreditForTimer(flow.getUnfinishedCount()))
-                && timerParticipant.requestAdmission(epochs.getOpenEpoch().getNumber()) > 0;
-        if (hasBudget) {
-            timerParticipant.recordAdmission(1);
-        }
-        return hasBudget;
+                && timerParticipant.tryAdmitTimer(epochs.getOpenEpoch().getNumber(), flow.getUnfinishedCount());
     }
 
     private void acknowledgeEpoch(Epoch epoch, long expiryWatermark, List<Segment> segments, byte[] outbox) {
