@@ -21,14 +21,16 @@
 | Sources take turns by the epoch's number | Up to 16 epochs are open, so the records of successive turns would still be in memory together. |
 | Lower windows in the exchange | Each task keeps credit for one record, and local records bypass the windows. |
 
-A model's review of the fix found that a refused `clear`, which ends its scan early, could pass the last check if the removal of overwritten entries then shrank it below 32 MiB. A refusal is now final. `WriteSetTest` shows the rule; the case was not reproduced with a job.
+A model's review of the fix found that a refused `clear`, which ends its scan early, could pass the last check if the removal of overwritten entries then shrank it below 32 MiB. A refusal is now final. `WriteSetTest.keepsRefusalAfterOverwrittenEntriesAreRemoved` fails without that,
+and `TaskMemoryTest.commitsNoPartOfClearWhoseReservationIsRefused` without the check after the last callback.
 
 **What remains.** The large records of a partition are unknown until one has run. If cheap records precede the burst of each partition, each can cost [its own rollback](bug-known-16-rollback-of-a-burst.md):
 four partitions took three and four restarts in two runs. If one source record causes several such effects that exceed the quarter together, each attempt fails with its offset.
 A checkpoint's output is still one array. `LargeRecordScenarioTest.failsToRollBackOnceForBurstsOfSeveralPartitions` is the expected failure.
 
 **Test.** `TaskMemoryTest.separatesFirstLargeRecordsOfDifferentTasks`, the former expected failure, and `LargeRecordScenarioTest` with two workers, which fails without the reservation, the token or the offsets.
-`LargeSegmentTest` bounds the chunks of a segment; the chunks of the write set and the emptied caches have no test that fails without them. With the token forced on in each attempt, 60 random runs kept all promises.
+`LargeSegmentTest` bounds the chunks of a segment and the copies for its messages. `WriteSetTest.keepsLargeWritesInSmallArrays` fails without the chunks of the write set,
+and `TaskMemoryTest.emptiesCacheForLargeRecord` without the emptied caches. With the token forced on in each attempt, 60 random runs kept all promises.
 On real processes, 12 records of 240 MB on two workers with the default heap, and 8 of 90 MB with 384 MiB, each cost one restart.
 
 **Cost.** The sources of each attempt wait for one frame from each other worker. After such a rollback, the job admits one record per two or three checkpoints during the burst, and needs twelve cycles of the token to reach full speed. Not measured.

@@ -29,6 +29,9 @@ public final class AdmissionTokenRing {
 
     private static final int END_CYCLE_COUNT = 12;
 
+    /** Only the cycles at the lowest limit must reach each participant. The later ones do not grow with the task count. */
+    private static final int MAX_RISING_CYCLE_USE_COUNT = 8;
+
     /** The sources or the timers of one task. */
     public final class Participant {
         private final Runnable onToken;
@@ -66,6 +69,8 @@ public final class AdmissionTokenRing {
     /** The uses of the token in which each busy participant gets it about once. */
     private final int cycleUseCount;
 
+    private final int risingCycleUseCount;
+
     private final BitSet unknownPeers = new BitSet();
     private final List<RecordMark> marks = new ArrayList<>();
     private final Set<Participant> waiters = new LinkedHashSet<>();
@@ -93,6 +98,7 @@ public final class AdmissionTokenRing {
         this.workerIndex = workerIndex;
         this.workerCount = workerCount;
         cycleUseCount = sourceTaskCount + workerCount;
+        risingCycleUseCount = Math.min(cycleUseCount, MAX_RISING_CYCLE_USE_COUNT);
         unknownPeers.set(0, workerCount);
         unknownPeers.clear(workerIndex);
         isLimiting = workerCount > 1;
@@ -174,7 +180,8 @@ public final class AdmissionTokenRing {
     synchronized void recordLargeRecord() {
         remainingCount = 0;
         if (useCount < endUseCount && countCycles() < BURST_CYCLE_COUNT) {
-            setCycleOrigin(countCycles() < MIN_LIMIT_CYCLE_COUNT ? useCount : largeRecordUseCount + cycleUseCount);
+            setCycleOrigin(
+                    countCycles() < MIN_LIMIT_CYCLE_COUNT ? useCount : largeRecordUseCount + risingCycleUseCount);
         }
     }
 
@@ -241,7 +248,11 @@ public final class AdmissionTokenRing {
     }
 
     private long countCycles() {
-        return (useCount - largeRecordUseCount) / cycleUseCount;
+        long passedUseCount = useCount - largeRecordUseCount;
+        long risingUseCount = passedUseCount - (long) MIN_LIMIT_CYCLE_COUNT * cycleUseCount;
+        return risingUseCount < 0
+                ? passedUseCount / cycleUseCount
+                : MIN_LIMIT_CYCLE_COUNT + risingUseCount / risingCycleUseCount;
     }
 
     private void resetLimit() {
@@ -250,6 +261,8 @@ public final class AdmissionTokenRing {
 
     private void setCycleOrigin(long originUseCount) {
         largeRecordUseCount = originUseCount;
-        endUseCount = Math.max(endUseCount, originUseCount + (long) END_CYCLE_COUNT * cycleUseCount);
+        long ringUseCount = (long) MIN_LIMIT_CYCLE_COUNT * cycleUseCount
+                + (long) (END_CYCLE_COUNT - MIN_LIMIT_CYCLE_COUNT) * risingCycleUseCount;
+        endUseCount = Math.max(endUseCount, originUseCount + ringUseCount);
     }
 }
