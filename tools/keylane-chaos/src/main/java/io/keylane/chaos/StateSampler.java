@@ -4,6 +4,7 @@ import io.keylane.chaos.check.StateCheck;
 import io.keylane.chaos.check.Violations;
 import io.keylane.chaos.cluster.CommandRunner;
 import io.keylane.chaos.cluster.EventLog;
+import io.keylane.launcher.local.ClusterDirectory;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Runs {@code keylane state export} as a user does, and checks each complete export. One thread samples. */
 final class StateSampler {
     private final CommandRunner commands;
-    private final Path clusterDirectory;
+    private final Path configurationFile;
     private final Path exportFile;
 
     private final StateCheck check;
@@ -28,7 +29,8 @@ final class StateSampler {
     StateSampler(
             CommandRunner commands, RunDirectory directory, StateCheck check, Violations violations, EventLog log) {
         this.commands = commands;
-        this.clusterDirectory = directory.getCluster();
+        // With --dir, an export during a crash of all nodes would start some of them, and so end that fault.
+        this.configurationFile = new ClusterDirectory(directory.getCluster()).getConfigurationFile("worker-0");
         this.exportFile = directory.root().resolve("export.jsonl");
 
         this.check = check;
@@ -41,7 +43,8 @@ final class StateSampler {
         if (!violations.isEmpty()) {
             return false;
         }
-        CommandRunner.Execution execution = commands.startCommand("state", "export", "--dir=" + clusterDirectory);
+        CommandRunner.Execution execution = commands.startCommand(
+                "state", "export", "--config=" + configurationFile, commands.getClassPathOption());
         boolean hasSucceeded = execution.waitForSuccess();
         Files.move(execution.outputFile(), exportFile, StandardCopyOption.REPLACE_EXISTING);
         if (!hasSucceeded) {

@@ -32,6 +32,7 @@ public final class CommandRunner implements AutoCloseable {
     }
 
     private final Path executable;
+    private final Path jobClassPath;
     private final Path clusterDirectory;
     private final Path outputDirectory;
     private final EventLog log;
@@ -40,6 +41,7 @@ public final class CommandRunner implements AutoCloseable {
     public CommandRunner(Installation installation, Path clusterDirectory, Path outputDirectory, EventLog log)
             throws IOException {
         this.executable = installation.homeDirectory().resolve("bin/keylane");
+        this.jobClassPath = installation.homeDirectory().resolve("tools/*");
         this.clusterDirectory = clusterDirectory;
         this.outputDirectory = Files.createDirectories(outputDirectory);
         this.log = log;
@@ -48,6 +50,11 @@ public final class CommandRunner implements AutoCloseable {
     /** Returns the option that selects the cluster. */
     public String getDirectoryOption() {
         return "--dir=" + clusterDirectory;
+    }
+
+    /** Returns the option with which a command that does not get the cluster's directory finds the job. */
+    public String getClassPathOption() {
+        return "--class-path=" + jobClassPath;
     }
 
     public Path getOutputDirectory() {
