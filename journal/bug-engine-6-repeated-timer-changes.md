@@ -1,6 +1,6 @@
 # A record that set one timer many times failed, or became a dead letter
 
-**Found by** a model's independent test of the engine, as a lead from the code.
+**Found by** a model's independent test of the engine, as a lead from the code, and as jobs-3 by a model's independent test of the job API.
 
 **How it showed.** In a task's test, 20,000 calls of `setTimer` for one timer exceeded the limit on entries of a small heap in each attempt. With a tag of 16 kB they exceeded 256 MiB, and the valid record became a dead letter.
 

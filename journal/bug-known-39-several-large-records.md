@@ -24,6 +24,9 @@
 A model's review of the fix found that a refused `clear`, which ends its scan early, could pass the last check if the removal of overwritten entries then shrank it below 32 MiB. A refusal is now final. `WriteSetTest.keepsRefusalAfterOverwrittenEntriesAreRemoved` fails without that,
 and `TaskMemoryTest.commitsNoPartOfClearWhoseReservationIsRefused` without the check after the last callback.
 
+Timers have no offsets, so cheap ones raised the limit, and 15 large ones after them cost several rollbacks. Behind the token, timers now start one at a time, and a large one ends its holder's use.
+`LargeRecordScenarioTest.rollsBackOnceForLargeTimersAmongCheapOnes` shows that. The token can also [keep a job slow](bug-record-2-token-throttles-job.md).
+
 **What remains.** The large records of a partition are unknown until one has run. If cheap records precede the burst of each partition, each can cost [its own rollback](bug-known-16-rollback-of-a-burst.md):
 four partitions took three and four restarts in two runs. If one source record causes several such effects that exceed the quarter together, each attempt fails with its offset.
 A checkpoint's output is still one array. `LargeRecordScenarioTest.failsToRollBackOnceForBurstsOfSeveralPartitions` is the expected failure.
