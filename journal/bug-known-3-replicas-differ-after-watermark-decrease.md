@@ -10,5 +10,6 @@ and the local runs did not. So the refusal was right: the replicas differed, in 
 
 **Fix.** See [power-2](bug-power-2-new-replica-after-lower-watermark.md). The comparison now uses the stored limits.
 
-**Tests.** `StoreSimulationTest.acceptsCopiedRunAfterWatermarkDecreaseAndRestart` runs the seed, which passes. A seed takes another course after any change to the system, so the
-lasting test is `StateStoreContract.keepsReclaimedEntriesDeletedAfterWatermarkDecreases`. **Cost.** As for power-2.
+**Tests.** `StoreSimulationTest.acceptsCopiedRunAfterWatermarkDecreaseAndRestart` runs the seed. It no longer reaches the scenario: it also passes if a store ignores the limits in its manifest.
+`ReclamationTest.acceptsCopiedRunAfterWatermarkDecreaseAndRestart` then fails. There, the restarted replica has the entry and the copied run lacks it.
+`StateStoreContract.keepsReclaimedEntriesDeletedAfterWatermarkDecreases` covers reads. **Cost.** As for power-2.

@@ -19,7 +19,7 @@ class StoreSimulationTest {
         Seeds.runSeeds(SEED_COUNT, RandomRun::runStoreSeed);
     }
 
-    /** A restart follows a decrease of the watermark, so a replica needs the stored limit to compare a copied run. */
+    /** The seed that found known-3. It no longer reaches this scenario, which {@code ReclamationTest} constructs. */
     @Test
     void acceptsCopiedRunAfterWatermarkDecreaseAndRestart() {
         assertThatCode(() -> RandomRun.runStoreSeed(614011364)).doesNotThrowAnyException();

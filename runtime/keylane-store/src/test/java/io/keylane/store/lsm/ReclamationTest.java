@@ -9,6 +9,7 @@ import static io.keylane.store.StoreFixtures.scanSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.store.RunExchange.Role;
 import io.keylane.store.ShardImport;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
@@ -87,6 +88,42 @@ class ReclamationTest {
             assertThat(scanShard(returning, 0)).containsOnlyKeys("large", "other");
             assertThat(readValue(returning, 0, "expiring")).isNull();
         }
+    }
+
+    /** After the restart, only the manifest tells the consumer why the producer's merged run lacks the entry. */
+    @Test
+    void acceptsCopiedRunAfterWatermarkDecreaseAndRestart() {
+        ManualRuntime runtime = new ManualRuntime();
+        ReplicaStore producer = openReplica(new SimulatedStoreDisk(), runtime, Role.PRODUCER);
+        ReplicaStore consumer = openReplica(new SimulatedStoreDisk(), runtime, Role.CONSUMER);
+        long[] watermarks = {0, 100, Long.MIN_VALUE, Long.MIN_VALUE};
+        for (int epoch = 1; epoch <= watermarks.length; epoch++) {
+            if (epoch == watermarks.length) {
+                consumer.close();
+                consumer = openReplica(consumer.disk(), runtime, Role.CONSUMER);
+            }
+            Segment segment = epoch == 1 ? new Segment().put("expiring", "value", 100) : new Segment();
+            byte[] entries = segment.put("large", LARGE_VALUE).encode();
+            for (StateStore store : List.of(producer.store(), consumer.store())) {
+                store.applySegment(0, createPosition(epoch, watermarks[epoch - 1]), entries);
+                store.requestFlush();
+            }
+            runtime.runFor(Duration.ofSeconds(2));
+        }
+
+        consumer.fetchRuns(producer, Integer.MAX_VALUE);
+
+        assertThat(consumer.getMeter("copied.bytes")).isPositive();
+        assertThat(consumer.getMeter("divergent.copies")).isZero();
+        assertThat(scanShard(consumer.store(), 0)).containsOnlyKeys("large");
+    }
+
+    private static ReplicaStore openReplica(SimulatedStoreDisk disk, ManualRuntime runtime, Role role) {
+        MeterRegistry meters = new SimpleMeterRegistry();
+        LsmStateStore store = LsmStateStore.open(
+                disk, new StoreMemory(16 << 20, 0), ReplicaStore.HASH_SEED, StoreSizes.DEFAULT, runtime, meters);
+        store.getRunExchange().orElseThrow().setRole(0, role);
+        return new ReplicaStore(store, disk, meters);
     }
 
     @Test
