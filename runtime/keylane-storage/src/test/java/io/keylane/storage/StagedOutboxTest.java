@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica that keeps a staged segment through a repair must also keep its outbox. */
 final class StagedOutboxTest {
@@ -34,6 +36,46 @@ final class StagedOutboxTest {
         cluster.restartNode("a");
 
         verifyCommittedOutbox();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesUnpublishedOutboxesWithoutPeersAfterRepairOfGap(boolean hasStagedSegment) throws IOException {
+        job.isPublishing = false;
+        job.runEpochs(10);
+        int corruptOffset = (int) disk.getFileSize(LOG_FILE) - 1;
+        job.runEpochs(10);
+        if (hasStagedSegment) {
+            List.of("a", "b").forEach(this::stageOutbox);
+        }
+        disk.corruptByte(LOG_FILE, corruptOffset);
+        cluster.restartNode("a");
+        cluster.waitUntilHealthy();
+        disk.getStore().requestFlush();
+
+        StorageCluster.REPLICAS.forEach(cluster::cutPower);
+        cluster.restartNode("a");
+
+        job.verifyNode("a");
+    }
+
+    /** The record that is lost has the committed epoch 21, so the one of the aborted attempt must not replace it. */
+    @Test
+    void fillsNoGapWithOutboxOfAbortedAttempt() throws IOException {
+        job.isPublishing = false;
+        job.runEpochs(20);
+        stageOutbox("a");
+        job.startNewAttempt();
+        job.runEpochs(1);
+        String secondFile = "job-1-000000000002.log";
+        int corruptOffset = (int) disk.getFileSize(secondFile) - 1;
+        job.runEpochs(5);
+        disk.getStore().requestFlush();
+        disk.corruptByte(secondFile, corruptOffset);
+
+        cluster.restartNode("a");
+
+        job.verifyNode("a");
     }
 
     @Test

@@ -10,7 +10,9 @@ import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StateStore;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -37,10 +39,12 @@ public final class JobRecovery {
         LogRecovery logs = new LogRecovery(context);
         logs.getJobIds().forEach(loggedId -> jobs.computeIfAbsent(loggedId, jobId -> new JobReplica(context, jobId)));
         for (JobReplica job : jobs.values()) {
-            logs.replayLog(job.getJobId(), job.getLog(), (entry, record) -> replayRecord(job, entry, record));
+            Map<Integer, ReplayedChains> chains = new HashMap<>();
+            logs.replayLog(job.getJobId(), job.getLog(), (entry, record) -> replayRecord(job, chains, entry, record));
             // Only now, because replay must not know more than the node knew when it wrote a record.
             job.getShards().stream().map(ShardReplica::getApplied).sorted().forEach(job::learnCommit);
             job.getShards().forEach(shard -> shard.getHistory().resetUnlessContained(shard.committed));
+            chains.values().forEach(shardChains -> shardChains.restoreOutboxes(job.getProgress()));
             job.getShards().stream()
                     .filter(shard -> store.isDamaged(shard.getStoreShard()))
                     .forEach(job::markDamaged);
@@ -49,33 +53,38 @@ public final class JobRecovery {
         return List.copyOf(jobs.values());
     }
 
-    private static void replayRecord(JobReplica job, LogEntry entry, LogRecord record) {
+    private static void replayRecord(
+            JobReplica job, Map<Integer, ReplayedChains> chains, LogEntry entry, LogRecord record) {
         if (record instanceof LogRecord.Segments segments) {
-            replaySegments(job, entry, segments.batch());
+            replaySegments(job, chains, entry, segments.batch());
         } else if (record instanceof LogRecord.JobState state) {
             job.getProgress().raiseAttempt(state.highestAttempt());
             job.raisePlacementVersion(state.placementVersion());
             job.learnProgress(state.progress());
         } else {
             for (OutboxRange range : ((LogRecord.Outboxes) record).ranges()) {
-                replayOutboxes(job.getOrCreateShard(range.shard()), entry, range);
+                ShardReplica shard = job.getOrCreateShard(range.shard());
+                trackChains(job, chains, shard);
+                replayOutboxes(shard, entry, range);
             }
         }
     }
 
-    private static void replaySegments(JobReplica job, LogEntry entry, SegmentBatch batch) {
+    private static void replaySegments(
+            JobReplica job, Map<Integer, ReplayedChains> chains, LogEntry entry, SegmentBatch batch) {
         job.learnLineage(batch.checkpoint(), batch.parent());
         ShardPosition position = new ShardPosition(batch.checkpoint(), batch.watermark());
         for (Segment segment : batch.segments()) {
             ShardReplica shard = job.getOrCreateShard(segment.shard());
+            ReplayedChains shardChains = trackChains(job, chains, shard);
             if (batch.checkpoint().isAfter(shard.applied)) {
                 job.extendChain(segment, batch.parent(), position, entry, false);
-            } else if (!shard.getTip().isAfter(shard.applied)) {
-                // Once the chain has passed the store, such a record is a repair's duplicate, and must not rewind the
-                // history.
-                List<LogEntry> earlierParts = shard.addRecord(entry, batch.parent());
+            } else {
+                // Once the chain has passed the store, such a record is a repair's, and must not rewind the history.
+                ShardReplica target = shard.getTip().isAfter(shard.applied) ? shardChains.repairedShard : shard;
+                List<LogEntry> earlierParts = target.addRecord(entry, batch.parent());
                 if (earlierParts != null) {
-                    shard.getHistory()
+                    target.getHistory()
                             .addSegment(
                                     batch.checkpoint(),
                                     batch.parent(),
@@ -85,6 +94,11 @@ public final class JobRecovery {
                 }
             }
         }
+    }
+
+    /** From its first call for {@code shard} on, no chain of that shard is forgotten. */
+    private static ReplayedChains trackChains(JobReplica job, Map<Integer, ReplayedChains> chains, ShardReplica shard) {
+        return chains.computeIfAbsent(shard.getIndex(), index -> new ReplayedChains(job.getJobId(), shard));
     }
 
     private static void replayOutboxes(ShardReplica shard, LogEntry entry, OutboxRange range) {

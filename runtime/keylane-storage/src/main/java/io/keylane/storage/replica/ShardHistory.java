@@ -6,6 +6,7 @@ import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.storage.log.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of one shard's chain that the log provably holds: each segment after {@code segmentFloorEpoch} and each
@@ -24,6 +25,7 @@ public final class ShardHistory {
     private long segmentFloorEpoch;
     private long outboxFloorEpoch;
     private long firstSequenceNumber = Long.MAX_VALUE;
+    private @Nullable List<ShardHistory> endedChains;
 
     public CheckpointId getTip() {
         return tip;
@@ -106,6 +108,30 @@ public final class ShardHistory {
         }
     }
 
+    /** Adds the earlier outboxes of another chain, if it leads to the committed checkpoint at {@code outboxFloorEpoch}. */
+    boolean tryPrependOutboxes(ShardHistory chain, KnownProgress progress) {
+        long epoch = outboxFloorEpoch;
+        if (epoch <= chain.outboxFloorEpoch
+                || epoch > chain.tip.epoch()
+                || (epoch > chain.attemptParent.epoch()
+                        && !progress.isCommitted(new CheckpointId(chain.tip.attempt(), epoch)))) {
+            return false;
+        }
+        outboxes.removeIf(outbox -> outbox.epoch <= epoch);
+        chain.outboxes.descendingIterator().forEachRemaining(outbox -> {
+            if (outbox.epoch <= epoch) {
+                outboxes.addFirst(outbox);
+            }
+        });
+        outboxFloorEpoch = chain.outboxFloorEpoch;
+        return true;
+    }
+
+    /** While {@code target} is not null, it gets the outboxes that each restart of the history forgets. */
+    void collectEndedChains(@Nullable List<ShardHistory> target) {
+        endedChains = target;
+    }
+
     /** Stops offering the chain up to an unreadable record. Outboxes are checked when they are read. */
     public void discardCorruptSegment(LogEntry entry) {
         if (isChainRecord(entry)) {
@@ -135,6 +161,14 @@ public final class ShardHistory {
     }
 
     void resetTo(CheckpointId checkpoint) {
+        if (endedChains != null && outboxFloorEpoch < tip.epoch()) {
+            ShardHistory chain = new ShardHistory();
+            chain.outboxes.addAll(outboxes);
+            chain.tip = tip;
+            chain.attemptParent = attemptParent;
+            chain.outboxFloorEpoch = outboxFloorEpoch;
+            endedChains.add(chain);
+        }
         outboxes.clear();
         firstSequenceNumber = Long.MAX_VALUE;
         tip = checkpoint;
