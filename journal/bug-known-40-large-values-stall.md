@@ -1,4 +1,4 @@
-# `large_values` stalled on a small disk (partly fixed)
+# `large_values` stalled on a small disk
 
 Found by a run of `keylane chaos`; see [chaos.md](chaos.md).
 
@@ -20,7 +20,19 @@ Found by a run of `keylane chaos`; see [chaos.md](chaos.md).
 
 **Cost.** A node that is short of space acknowledges nothing until its flush ends, which starts within 3 s.
 
-## Open: nodes that share a disk
+## Nodes that share a disk
 
-Each node regards all free space as its own. On a full disk, the others take what the first has freed, so its flush never fits. The fix above was the attempt, and it did not end the stall at 1,700 MiB.
-A fix needs a reservation among processes. `FullDiskRecoveryTest.failsToFlushInTurnOnSharedFullDisk` is the expected failure.
+The fix above did not end the stall at 1,700 MiB. A reservation among processes seemed necessary, but the nodes already report who discards first.
+
+**Causes.** The other nodes' failed log writes were repeated every second, and took what the first node had freed for its flush. Their stores also [kept overwritten values and free extents](bug-disputes-2-compaction-fails-on-full-disk.md).
+
+**Fix.** While a peer with a lower name is discarding, a node skips up to 15 retries in a row, unless the free space also holds its own flush. Without that limit, a peer that never flushes would block the write for good.
+
+**Tests.** `FullDiskRecoveryTest.flushesInTurnOnSharedFullDisk` was the expected failure. `retriesLogWriteBesidePeerThatNeverFlushes` fails without the limit.
+
+On real processes, three nodes with 50 MB of state shared a tmpfs, and another file took all free space. At `15ebd28d`, the job stalled for the 55 s observed, in one run. It now finished in 3 of 3 runs, and in 2 of 2 with 70 MB.
+One run with only the store's fix also finished, so only the simulated test shows the need for the skipped retries. The six nodes on 1,700 MiB were not run again; their stores alone nearly fill that disk.
+
+**Limit.** Each node still regards all free space as its own, so their flushes and merges can fail together. A disk that does not hold every node's state, flush and unfinished checkpoint needs space from the operator.
+
+**Cost.** If two separate disks are full and little space is freed on the second, its log resumes up to 15 s later.

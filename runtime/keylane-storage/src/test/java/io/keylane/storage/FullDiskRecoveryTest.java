@@ -1,7 +1,6 @@
 package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.storage.replica.ShardReplica;
@@ -90,13 +89,31 @@ final class FullDiskRecoveryTest {
         assertThat(tryCommitOnFullDisks(false)).isTrue();
     }
 
-    /** Expected to fail: the other nodes' logs take the space that the first has freed for its flush. */
+    /** The other nodes' logs must not take the space that the first has freed for its flush. */
     @Test
-    void failsToFlushInTurnOnSharedFullDisk() {
-        boolean isCommitted = tryCommitOnFullDisks(true);
+    void flushesInTurnOnSharedFullDisk() {
+        assertThat(tryCommitOnFullDisks(true)).isTrue();
+    }
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(isCommitted).isTrue());
+    @Test
+    void retriesLogWriteBesidePeerThatNeverFlushes() {
+        StorageCluster cluster = new StorageCluster(4, SETTINGS);
+        ModelJob job = new ModelJob(cluster, 1, 4);
+        List<SimulatedDisk> disks = runWithoutFlushes(cluster, job);
+        long logBytes = measureLogBytes(disks.get(0));
+        disks.get(1).setCapacityBytes(Long.MAX_VALUE);
+        disks.get(1).setFull(true);
+        job.stageEpoch();
+        cluster.runFor(2000);
+        disks.get(1).setCapacityBytes(logBytes * 3 / 2);
+        cluster.runFor(1000);
+
+        assertThat(cluster.reports.get("b").diskFailure()).isNotEmpty();
+
+        disks.get(1).setFull(false);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.reports.get("b").diskFailure()).isEmpty();
     }
 
     /** A flush needs half of the space of one node's log for 3 s, and each burst of epochs needs a third. */

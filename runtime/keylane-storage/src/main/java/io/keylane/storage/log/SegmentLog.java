@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,9 @@ public final class SegmentLog {
     /** A write counts as stalled after this many times {@code lagNanos}. */
     private static final int STALL_LAG_FACTOR = 4;
 
+    /** The limit keeps a condition that only the write itself can make true from blocking it for good. */
+    private static final int MAX_SKIPPED_RETRY_COUNT = 15;
+
     private record Waiter(long sequenceNumber, Runnable action) {}
 
     private final StorageContext context;
@@ -43,6 +47,8 @@ public final class SegmentLog {
     private boolean isWriting;
     private long groupStartNanos;
     private String failure = "";
+    private BooleanSupplier retryCondition = () -> true;
+    private int skippedRetryCount;
 
     /** {@code stateSupplier} provides the first record of each file. */
     public SegmentLog(StorageContext context, int jobId, Supplier<LogRecord.JobState> stateSupplier) {
@@ -50,6 +56,11 @@ public final class SegmentLog {
         this.jobId = jobId;
         this.stateSupplier = stateSupplier;
         this.writer = new LogWriter(context);
+    }
+
+    /** While {@code condition} is false, most retries of a failed write are skipped, unless it starts a file. */
+    public void setRetryCondition(BooleanSupplier condition) {
+        retryCondition = condition;
     }
 
     void addRecoveredFile(LogFile file) {
@@ -202,6 +213,15 @@ public final class SegmentLog {
     }
 
     private void writeNextGroup() {
+        if (!failure.isEmpty()
+                && skippedRetryCount < MAX_SKIPPED_RETRY_COUNT
+                && !isAtFileStart()
+                && !retryCondition.getAsBoolean()) {
+            skippedRetryCount++;
+            context.schedule(context.getSettings().diskRetryNanos(), this::writeNextGroup);
+            return;
+        }
+        skippedRetryCount = 0;
         String fileName = pendingRecords.element().entry().getFileName();
         List<PendingRecord> group = new ArrayList<>();
         long groupBytes = 0;

@@ -77,6 +77,8 @@ final class PeerReplicas {
         this.intervalNanos = context.getSettings().repair().lagNanos() / 2;
         this.nextReportNanos = context.getNanos();
         this.nextBarrierNanos = context.getNanos();
+        // On a disk that several nodes share, new free space may be what a peer has freed for its flush.
+        job.getLog().setRetryCondition(() -> precedingPeers.isEmpty() || trimmer.hasSpaceForRepair());
     }
 
     /** Follows {@link JobControl#handlePlacement}. */
