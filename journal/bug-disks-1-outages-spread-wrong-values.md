@@ -11,8 +11,22 @@ If the third kept its own runs, it differed but counted as unverified, and the s
 
 **Cost.** An unverified replica that is the faulty one is no longer replaced beside another unverified one. `status` names the shard instead.
 
-## Open: the first form
+## The first form, for bits in a memtable
 
+**Cause.** Entries stayed in a memtable, for minutes in a slow job, without a checksum. The flush then gave the wrong bytes a valid one.
+
+**Fix.** Each append extends a CRC-32C, and the flush verifies it after it has read the last entry. A mismatch stops the store before the run is installed, and the node replays its log, which is intact.
+Snapshots consist of runs, so no repair, savepoint or export gets the wrong entry. The node needs no peer for this.
+
+**Tests.** `MemtableCorruptionTest` fails without the check. On real processes, 120 values were changed in one node's memory, and the other two then copied that node in turn.
+They returned 120 wrong values before the fix and none after it, in one run each.
+
+**Cost.** Parsing and appending an entry of about 70 bytes took a median of 78 instead of 57 ns, in five runs each on busy cores. The effect on a job was not measured.
+A node with such an error refuses requests until it has replayed its log.
+
+## Open: the first form, for bits elsewhere
+
+No checksum covers a segment while it waits in memory for its commit, a memtable's key order, or a block between its assembly and its checksum.
 The error spreads at the first copy, when the faulty replica is the only one in service. Three ways to prevent that were examined.
 
 - **Copy no single source (tried, failed).** `SourceVerification` returned `NO_MAJORITY` instead of `UNVERIFIED`. The expected failure then ends without a quorum instead of with wrong entries,

@@ -23,4 +23,4 @@ The same reading asked about this. The answers are from the code and `WriterChec
 | In an outbox on its way to a peer or a worker | `LogClient` and `PageReader` refuse it. |
 | In entries that wait in memory for their commit | They reach this node's store. A peer refuses the resulting run, and the scrub repairs the shard. Until then, a read can be wrong. |
 
-The last row is the README's known issue of reads from one replica. A check before the entries are applied would not end it, because they then stay in a memtable without a checksum, and for longer.
+The last row is the README's known issue of reads from one replica. Once applied, the entries have [the memtable's checksum](bug-disks-1-outages-spread-wrong-values.md).

@@ -1,6 +1,7 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.BackgroundTask;
+import io.keylane.store.StoreException;
 import io.keylane.store.lsm.FlushQueue.SealedMemtable;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
@@ -98,6 +99,15 @@ final class Flusher {
 
     private void finishFlush(Flush flush) {
         Run run = flush.merger().finishRun(flushedBytes);
+        // Only after the last read of the memtable. The stored data is intact, so a replay of the log repairs the
+        // shard.
+        if (!flush.sealed().memtable().isIntact()) {
+            throw new StoreException(
+                    "A memtable of shard=%d has a wrong checksum, so this machine's memory may be faulty"
+                            .formatted(flush.sealed().shard().id),
+                    false,
+                    null);
+        }
         try (var unused = lock.acquire()) {
             compactor.recordFlush(flush.merger().getWorkBytes());
             installRun(flush.sealed(), List.of(), run);

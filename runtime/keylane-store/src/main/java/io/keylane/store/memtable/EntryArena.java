@@ -6,6 +6,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.zip.CRC32C;
 
 /**
  * Append-only memory for entries. Each partition has its own chunks, so that a sort finds its entries close together.
@@ -42,6 +44,9 @@ final class EntryArena {
     /** For each partition, the address of its last entry, and then the offset at which that entry ends. */
     private final int[] tails = new int[2 * PARTITION_COUNT];
 
+    /** For each partition, the checksum of all its entries as they were appended. */
+    private final CRC32C[] checksums;
+
     private volatile byte[][] chunks = new byte[8][];
     private int chunkCount;
     private long allocatedBytes;
@@ -54,6 +59,13 @@ final class EntryArena {
         this.pool = pool;
         lastPartition = partitionCount - 1;
         offsetBits = Integer.numberOfTrailingZeros(pool.getChunkBytes());
+        checksums = createChecksums(partitionCount);
+    }
+
+    private static CRC32C[] createChecksums(int partitionCount) {
+        CRC32C[] emptyChecksums = new CRC32C[partitionCount];
+        Arrays.setAll(emptyChecksums, partition -> new CRC32C());
+        return emptyChecksums;
     }
 
     int getPartition(int firstKeyByte) {
@@ -76,6 +88,7 @@ final class EntryArena {
         INT_VIEW.set(chunk, offset, link);
         INT_VIEW.set(chunk, offset + Integer.BYTES, lengths);
         Keys.copyWithOverrun(source, keyOffset, chunk, offset + ENTRY_HEADER_BYTES, keyLength + cellLength);
+        checksums[partition].update(chunk, offset, entryBytes);
         int address = chunkIndex << offsetBits | offset;
         tails[2 * partition + 1] = offset + entryBytes;
         ADDRESS.setRelease(tails, 2 * partition, address);
@@ -213,6 +226,19 @@ final class EntryArena {
             sum += tails[index] == ABSENT ? 0 : getChunk(tails[index]).length;
         }
         return sum;
+    }
+
+    /** Returns whether no entry has changed since it was appended. Must follow the last append. */
+    boolean isIntact() {
+        CRC32C[] actualChecksums = createChecksums(checksums.length);
+        for (int index = 0; index < chunkCount; index++) {
+            byte[] chunk = chunks[index];
+            int partition = (int) INT_VIEW.get(chunk, 0);
+            boolean isLastChunk = index == tails[2 * partition] >>> offsetBits;
+            int end = isLastChunk ? tails[2 * partition + 1] : (int) INT_VIEW.get(chunk, Integer.BYTES);
+            actualChecksums[partition].update(chunk, CHUNK_HEADER_BYTES, end - CHUNK_HEADER_BYTES);
+        }
+        return Arrays.equals(checksums, actualChecksums, Comparator.comparingLong(CRC32C::getValue));
     }
 
     long getAllocatedBytes() {

@@ -130,6 +130,11 @@ public final class Memtable {
         return new Cursor(fromKey, lastPartition);
     }
 
+    /** Returns whether no entry has changed in memory since it was appended. Must follow the last append. */
+    public boolean isIntact() {
+        return arena.isIntact();
+    }
+
     /** Counts each version of a key. For the appending thread, or after the last append. */
     public int getEntryCount() {
         return entryCount;
