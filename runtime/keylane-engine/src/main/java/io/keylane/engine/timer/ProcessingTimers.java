@@ -38,6 +38,7 @@ public final class ProcessingTimers {
 
     private boolean hasChanged;
     private boolean isInputEnded;
+    private boolean isFiringEarly;
     private boolean isFinished;
     private long wakeUpTimeMillis = Long.MAX_VALUE;
     private EventLoop.@Nullable ScheduledAction wakeUp;
@@ -94,12 +95,19 @@ public final class ProcessingTimers {
         eventTimers.raiseInputWatermark(Math.min(watermark, TaskClock.FINAL_WATERMARK));
     }
 
-    /** Returns true once, when it has passed on the final watermark. */
+    /**
+     * Starts to fire the pending timers early, and later passes on the final watermark. Returns true once for each step. Both
+     * wait for the executor to drain, because unfinished work may set a timer that precedes the stored ones.
+     */
     public boolean finishInput() {
-        if (isFinished
-                || !isFiringEarly()
-                || !executor.isDrained()
-                || !queues.stream().allMatch(queue -> queue.timers().isExhausted())) {
+        if (isFinished || !hasReachedEndOfInput() || !executor.isDrained()) {
+            return false;
+        }
+        if (!isFiringEarly) {
+            isFiringEarly = true;
+            return true;
+        }
+        if (!queues.stream().allMatch(queue -> queue.timers().isExhausted())) {
             return false;
         }
         isFinished = true;
@@ -108,7 +116,6 @@ public final class ProcessingTimers {
     }
 
     public void admitDueTimers() {
-        boolean isFiringEarly = isFiringEarly();
         if (!hasChanged && nextTimeMillis == Long.MAX_VALUE && !isFiringEarly) {
             return;
         }
@@ -130,7 +137,7 @@ public final class ProcessingTimers {
     }
 
     /** A restored task may have the final watermark before its sources report their end again. */
-    private boolean isFiringEarly() {
+    private boolean hasReachedEndOfInput() {
         return isInputEnded && eventTimers.getCursor().watermark() >= TaskClock.FINAL_WATERMARK;
     }
 

@@ -2,7 +2,16 @@ package io.keylane.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.DataStream;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.api.state.ValueState;
+import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -10,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProcessingTimerTest {
     /** An event's time is its timer's delay. A timer with the tag "periodic" sets its successor. */
@@ -23,6 +34,9 @@ class ProcessingTimerTest {
                     context.setProcessingTimer(timer.timeMillis() + 10_000, timer.tag());
                 }
             });
+
+    private static final ValueState<Long> UNCACHED = ValueState.declare("uncached", Serializers.LONG);
+    private static final long FLUSH_TIME_MILLIS = SimulatedNode.START_EPOCH_MILLIS + 1_000_000_000;
 
     private TaskScenario scenario = new TaskScenario(FUNCTION, TaskLimits.createDefault(20_000), TaskTiming.DEFAULT);
 
@@ -89,6 +103,36 @@ class ProcessingTimerTest {
         assertThat(scenario.outputs).containsExactly("periodic 1000000000");
     }
 
+    @ParameterizedTest(name = "cause={0} isChained={1}")
+    @CsvSource({"record,false", "event-timer,false", "record,true"})
+    void firesInTimeOrderIfInputEndsBeforeSlowReadSetsTimer(String cause, boolean isChained) {
+        var function = new LambdaFunction<String>(
+                List.of(UNCACHED),
+                (event, reader) -> switch (event.text()) {
+                    case "cleanup" -> context -> context.setProcessingTimer(FLUSH_TIME_MILLIS + 1, "cleanup");
+                    case "event-timer" -> {
+                        var value = reader.read(UNCACHED);
+                        yield context -> context.setTimer(value.getOrDefault(1000L));
+                    }
+                    default -> setFlushTimerAfterRead(reader);
+                },
+                (timer, reader) -> timer.domain() == TimeDomain.EVENT_TIME
+                        ? setFlushTimerAfterRead(reader)
+                        : context -> context.emit(timer.tag()));
+        long millisecond = 1_000_000;
+        scenario = new TaskScenario(
+                events -> TaskScenario.processByKey(isChained ? delayUntilEnd(events) : events, function),
+                TaskScenario.DEFAULT_LIMITS,
+                new TaskTiming(1000 * millisecond, millisecond, millisecond, millisecond, 20 * millisecond, 3, 1000));
+        scenario.sendEvent("key", Long.MIN_VALUE + 1, "cleanup");
+        scenario.sendEvent("key", Long.MIN_VALUE + 1, cause);
+        scenario.input.endPartition(0);
+
+        scenario.runUntil(() -> scenario.outputs.size() == 2);
+
+        assertThat(scenario.outputs).containsExactly("flush", "cleanup");
+    }
+
     @Test
     void setsNoTimerAfterRecoveryAtEndOfBoundedInput() {
         // The slow exchange reports the end of the input only after the restored timers have started to fire.
@@ -109,5 +153,34 @@ class ProcessingTimerTest {
 
         assertThat(scenario.outputs)
                 .isEqualTo(delays.stream().map(delay -> "periodic " + delay).toList());
+    }
+
+    private static Callback<String> setFlushTimerAfterRead(StateReader reader) {
+        var value = reader.read(UNCACHED);
+        return context -> context.setProcessingTimer(value.getOrDefault(FLUSH_TIME_MILLIS), "flush");
+    }
+
+    private static DataStream<Event> delayUntilEnd(DataStream<Event> events) {
+        return events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
+                .process("delay", new DelayFunction());
+    }
+
+    /** Emits each event from a processing-time timer that only the end of the input fires. */
+    private static final class DelayFunction implements KeyedFunction<String, Event, Event> {
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<Event> processRecord(String key, Event event, StateReader reader) {
+            return context -> context.setProcessingTimer(
+                    FLUSH_TIME_MILLIS + (event.text().equals("cleanup") ? 0 : 1), event.text());
+        }
+
+        @Override
+        public Callback<Event> processTimer(String key, Timer timer, StateReader reader) {
+            return context -> context.emit(new Event(key, 0, timer.tag()));
+        }
     }
 }
