@@ -87,6 +87,11 @@ public final class EffectBudget {
         return heapBytes / READ_HEAP_BYTES;
     }
 
+    /** Returns the point reads of unfinished callbacks above which a task starts no other callback. */
+    public long getTaskReadCount() {
+        return getMaxReadCount() / taskCount / 8;
+    }
+
     /** Returns what {@code entryCount} entries add to their serialized size in the budgets, which allow for two copies of each byte. */
     public static long computeOverheadBytes(long entryCount, boolean isSorted) {
         return entryCount * (isSorted ? ENTRY_HEAP_BYTES : ENTRY_HEAP_BYTES / 2);

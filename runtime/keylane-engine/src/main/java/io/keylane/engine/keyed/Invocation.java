@@ -87,6 +87,9 @@ public final class Invocation {
     /** The point reads, which all stay in memory until this finishes. */
     int pointReadCount;
 
+    /** The reads that count toward the {@link PointReadLimit}. */
+    int chargedReadCount;
+
     int outstandingReadCount;
 
     @Nullable

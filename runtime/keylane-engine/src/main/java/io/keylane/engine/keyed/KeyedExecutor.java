@@ -93,6 +93,7 @@ public final class KeyedExecutor implements TimerExecutor {
     private final FunctionRunner runner;
     private final RunAhead runAhead;
     private final EffectApplier effects;
+    private final PointReadLimit readLimit;
     private final DeferredTimers deferredEventTimers;
     private final DeferredTimers deferredProcessingTimers;
 
@@ -144,6 +145,7 @@ public final class KeyedExecutor implements TimerExecutor {
         deferredEventTimers = new DeferredTimers(new TimerQueueLimit(monitor, TimeDomain.EVENT_TIME), maxDeferredBytes);
         deferredProcessingTimers =
                 new DeferredTimers(new TimerQueueLimit(monitor, TimeDomain.PROCESSING_TIME), maxDeferredBytes);
+        readLimit = new PointReadLimit(services.budget.getTaskReadCount());
         runAhead = new RunAhead(loader, runner);
         effects = new EffectApplier(cache, services.collections, timers, this::enqueueDueTimer, deferredEventTimers);
     }
@@ -201,13 +203,13 @@ public final class KeyedExecutor implements TimerExecutor {
         largeReads.forEach(this::handleLargeCell);
         largeReads.clear();
         startReads();
-        for (int callbackCount = 0; callbackCount < maxCallbackCount && !readyQueues.isEmpty(); ) {
+        for (int callbackCount = 0; callbackCount < maxCallbackCount && refillReadyQueues(); ) {
             for (int queueCount = prefetchReadyQueues(); queueCount > 0; queueCount--) {
                 callbackCount += runQueue(readyQueues.removeFirst());
             }
         }
         boolean hasReadyShadows = runAhead.runReadyShadows(maxCallbackCount);
-        return hasReadyShadows || !readyQueues.isEmpty();
+        return refillReadyQueues() || hasReadyShadows;
     }
 
     public long getPendingCount() {
@@ -326,6 +328,12 @@ public final class KeyedExecutor implements TimerExecutor {
     int getQueueLength(OperatorKey key) {
         KeyQueue queue = queues.get(key);
         return queue == null ? 0 : queue.getLength();
+    }
+
+    /** Returns whether any queue is ready. */
+    private boolean refillReadyQueues() {
+        readLimit.resumeQueues(readyQueues, BATCH_SIZE);
+        return !readyQueues.isEmpty();
     }
 
     /** Prefetches for the first ready queues, and returns their number. */
@@ -518,6 +526,9 @@ public final class KeyedExecutor implements TimerExecutor {
                 }
                 return stepCount;
             }
+            if (readLimit.tryPauseQueue(queue, invocation)) {
+                return stepCount;
+            }
             queue.acquireKey(invocation);
             runStep(queue, invocation);
             deferredEventTimers.handleCallbackEnd(queue);
@@ -548,6 +559,7 @@ public final class KeyedExecutor implements TimerExecutor {
         if (!invocation.isCancelled && invocation.callback != null) {
             runner.runCallback(invocation, writeSet);
             listener.handleCallbackEnd(invocation);
+            readLimit.chargeReads(invocation);
             loader.awaitReads(invocation);
             if (invocation.callback != null || invocation.outstandingReadCount > 0) {
                 if (invocation.writeSet == null) {
@@ -579,6 +591,7 @@ public final class KeyedExecutor implements TimerExecutor {
         }
         invocation.writeSet = null;
         loader.releaseReads(invocation);
+        readLimit.releaseReads(invocation);
         queue.releaseKey();
         invocation.epoch.finishPendingWork();
         Objects.requireNonNull(invocation.watermarkEpoch).unfinishedCount--;
