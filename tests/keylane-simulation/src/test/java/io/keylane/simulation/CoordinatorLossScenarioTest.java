@@ -255,6 +255,24 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
+    /** Expected to fail: a backup has only the last checkpoint. */
+    @Test
+    void failsToListEarlierCheckpointsAfterLossOfLog() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        appendRecords();
+        String jobName = cluster.getName();
+        var expectedCheckpoints = cluster.getClusterState().getHistory(jobName).listCheckpoints(null, 10);
+
+        cluster.loseCoordinatorEntries(1000);
+        cluster.startCoordinators();
+        assertJobContinues();
+
+        var checkpoints = cluster.getClusterState().getHistory(jobName).listCheckpoints(null, Integer.MAX_VALUE);
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(checkpoints).containsAll(expectedCheckpoints));
+    }
+
     /** Requires 40 earlier input records. */
     private void assertJobContinues() {
         appendRecords();
