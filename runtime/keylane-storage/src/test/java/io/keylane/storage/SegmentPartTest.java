@@ -13,6 +13,7 @@ import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.OutboxResponse;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.SegmentsMissing;
+import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
@@ -68,6 +69,28 @@ final class SegmentPartTest {
         smallCluster.runFor(100);
 
         assertThat(smallProbe.getAcknowledgedShards("a", FIRST).get(0)).isTrue();
+    }
+
+    @Test
+    void requestsNextPartOnlyAfterLoggedPartsAreDurable() {
+        Client client = new Client(1, 1, 0);
+        List<String> events = new ArrayList<>();
+        cluster.simulation.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (message instanceof SegmentsMissing missing) {
+                events.add("partIndex=" + missing.partIndexes()[0]);
+            }
+            return message;
+        });
+
+        cluster.simulation.findRunningNode("a").getMainLoop().execute(() -> {
+            var blocks = List.of(SegmentBlock.wrapSegment(new Segment(0, new byte[0], new byte[100], 0, true)));
+            cluster.nodes.get("a").handleMessage("worker-1", new StageRequest(client, 0, FIRST, INITIAL, 0, blocks));
+            cluster.nodes.get("a").handleMessage("worker-1", new StageQuery(client, 1, FIRST, INITIAL, new int[] {0}));
+            events.add("fsync pending");
+        });
+        cluster.runFor(100);
+
+        assertThat(events).containsExactly("fsync pending", "partIndex=1");
     }
 
     @Test

@@ -25,11 +25,18 @@ import java.util.function.Function;
  * <p>Invariant: a segment is sent again only after the node has stated that it lacks it, in answer to a query that
  * followed the segment on the same ordered channel. So a slow link or node never causes a duplicate.
  *
+ * <p>A node drops the parts of a large segment that exceed its backlog. Each repetition has at most twice the parts that
+ * the node took from the previous one, or {@link #MIN_REPEATED_PART_COUNT}, so the traffic is linear in the segment's size.
+ *
  * <p>Thread ownership: the main loop.
  */
 final class ReplicaWriter {
     /** Epochs wait beyond this backlog. One that completes meanwhile is never sent, and the node gets it from a peer. */
     private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+    private static final int MIN_REPEATED_PART_COUNT = 2;
+
+    private record PartRange(int startIndex, int endIndex) {}
 
     record Meters(Counter sentBytes, Counter resentBytes, Function<String, Timer> latencyByNode) {}
 
@@ -41,8 +48,14 @@ final class ReplicaWriter {
         /** By shard, for the large segments that are being sent. */
         final Map<Integer, Integer> nextPartIndexes = new HashMap<>();
 
+        /** By shard, the latest repetition of each large segment. */
+        final Map<Integer, PartRange> repeatedParts = new HashMap<>();
+
         long lastRequestId = -1;
         boolean isQueried;
+
+        /** Whether a query follows the repetition without delay, because the previous one made progress. */
+        boolean needsQuery;
 
         Transfer(StagedEpoch epoch) {
             this.epoch = epoch;
@@ -141,13 +154,22 @@ final class ReplicaWriter {
                 int shard = response.shards()[index];
                 if (isAssigned(shard)) {
                     transfer.missingShards.set(shard);
-                    if (response.partIndexes()[index] > 0) {
-                        transfer.nextPartIndexes.put(shard, response.partIndexes()[index]);
+                    if (transfer.epoch.largeSegments().stream().anyMatch(segment -> segment.getShard() == shard)) {
+                        selectRepeatedParts(transfer, shard, response.partIndexes()[index]);
                     }
                 }
             }
             sendQueuedSegments();
         }
+    }
+
+    private static void selectRepeatedParts(Transfer transfer, int shard, int startIndex) {
+        PartRange previous = transfer.repeatedParts.get(shard);
+        int acceptedCount = startIndex - (previous == null ? 0 : previous.startIndex);
+        int partCount = Math.max(MIN_REPEATED_PART_COUNT, 2 * acceptedCount);
+        transfer.repeatedParts.put(shard, new PartRange(startIndex, startIndex + partCount));
+        transfer.nextPartIndexes.put(shard, startIndex);
+        transfer.needsQuery |= previous == null || acceptedCount > 0;
     }
 
     /** Asks about the unacknowledged segments of the epochs that were staged by {@code maxStagedNanos}. */
@@ -210,6 +232,10 @@ final class ReplicaWriter {
                     || !trySendBlocks(transfer, transfer.missingShards, meters.resentBytes)) {
                 return;
             }
+            if (transfer.needsQuery) {
+                transfer.needsQuery = false;
+                sendQuery(transfer);
+            }
         }
     }
 
@@ -253,14 +279,15 @@ final class ReplicaWriter {
         return true;
     }
 
-    /** Requires that {@code shards} have only large segments. The last part removes its shard from the set. */
+    /** Requires that {@code shards} have only large segments. The last part to send removes its shard from the set. */
     private static SegmentBlock takeNextPart(Transfer transfer, BitSet shards) {
         LargeSegment segment = transfer.epoch.largeSegments().stream()
                 .filter(candidate -> shards.get(candidate.getShard()))
                 .findFirst()
                 .orElseThrow();
         SegmentBlock part = segment.createPart(transfer.nextPartIndexes.getOrDefault(segment.getShard(), 0));
-        if (part.hasMoreParts()) {
+        PartRange range = transfer.repeatedParts.get(segment.getShard());
+        if (part.hasMoreParts() && (range == null || part.partIndex() + 1 < range.endIndex)) {
             transfer.nextPartIndexes.put(segment.getShard(), part.partIndex() + 1);
         } else {
             transfer.nextPartIndexes.remove(segment.getShard());

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -122,6 +124,46 @@ class EpochStagerTest {
         assertThat(parts).map(StorageMessage.Segment::hasMoreParts).containsExactly(true, true, true, false);
         assertThat(parts).map(part -> part.entries().length).containsExactly(0, 0, 0, entries.length);
         assertThat(joined.toByteArray()).isEqualTo(outbox);
+    }
+
+    @Test
+    void repeatsLinearNumberOfPartsToNodeThatAcceptsOnePerQuery() {
+        int partCount = 200;
+        fixture = new ClientFixture(1, ClientSettings.DEFAULT.withSegmentPartBytes(100));
+        AtomicInteger acceptedCount = new AtomicInteger();
+        AtomicInteger sentCount = new AtomicInteger();
+        AtomicBoolean hasSpace = new AtomicBoolean(true);
+        fixture.cluster.getNetwork().addInterceptor((sender, receiver, message) -> {
+            if (message instanceof StorageMessage.StageRequest request && receiver.equals("storage-0")) {
+                StorageMessage.Segment part = request.decodeSegments().get(0);
+                sentCount.incrementAndGet();
+                if (part.shard() == 0 && part.partIndex() == acceptedCount.get() && hasSpace.getAndSet(false)) {
+                    acceptedCount.incrementAndGet();
+                }
+                return null;
+            } else if (message instanceof StorageMessage.SegmentsMissing missing) {
+                hasSpace.set(true);
+                int[] partIndexes = {acceptedCount.get()};
+                return acceptedCount.get() == partCount
+                        ? null
+                        : new StorageMessage.SegmentsMissing(
+                                missing.client(),
+                                missing.requestId(),
+                                missing.checkpoint(),
+                                new int[] {0},
+                                partIndexes);
+            }
+            return message;
+        });
+        List<StorageMessage.Segment> segments = IntStream.range(0, ClientFixture.SHARD_COUNT)
+                .mapToObj(shard -> new StorageMessage.Segment(
+                        shard, new byte[0], createEntries(shard, shard == 0 ? 100 * partCount : 0)))
+                .toList();
+
+        fixture.stager.stageEpoch(11, 0, segments, version -> {});
+        fixture.cluster.runUntil(() -> acceptedCount.get() == partCount, SETTLE_TIME);
+
+        assertThat(sentCount).hasValueLessThanOrEqualTo(3 * partCount);
     }
 
     @Test

@@ -115,14 +115,19 @@ public final class SegmentStager {
             }
         }
         if (!missingShards.isEmpty()) {
-            context.sendMessage(
-                    senderName,
-                    new SegmentsMissing(
-                            query.client(),
-                            query.requestId(),
-                            query.checkpoint(),
-                            missingShards.toIntArray(),
-                            partIndexes.toIntArray()));
+            SegmentsMissing response = new SegmentsMissing(
+                    query.client(),
+                    query.requestId(),
+                    query.checkpoint(),
+                    missingShards.toIntArray(),
+                    partIndexes.toIntArray());
+            if (partIndexes.intStream().anyMatch(partIndex -> partIndex > 0)
+                    && !job.getLog().isStalled()) {
+                // Further parts would find the backlog full until the logged ones are durable.
+                job.getLog().runWhenDurable(() -> context.sendMessage(senderName, response));
+            } else {
+                context.sendMessage(senderName, response);
+            }
         }
         // During a stall, each repetition of the query would add an acknowledgment that waits in memory.
         if (!loggedShards.isEmpty() && !job.getLog().isStalled()) {

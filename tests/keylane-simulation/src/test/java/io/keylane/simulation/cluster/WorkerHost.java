@@ -21,6 +21,7 @@ public final class WorkerHost extends Host {
     private @Nullable Worker worker;
     private boolean isDestinationReachable = true;
     private boolean isRefused;
+    private int processVersion;
     private MeterRegistry meters = new SimpleMeterRegistry();
 
     WorkerHost(TestCluster cluster, CheckedJob job, String name) {
@@ -33,6 +34,7 @@ public final class WorkerHost extends Host {
     @Override
     void startProcess(SimulatedNode node) {
         isRefused = false;
+        processVersion = job.version;
         meters = new SimpleMeterRegistry();
         ClusterConfiguration configuration = cluster.getConfiguration();
         worker = new Worker(
@@ -81,13 +83,14 @@ public final class WorkerHost extends Host {
         }
     }
 
-    /** A worker for which no key group is left exits, and a supervisor restarts it. */
+    /** A worker for which no key group is left, or whose version is replaced, exits, and a supervisor restarts it. */
     private void handleRefusal(String reason) {
         assertThat(reason)
                 .as("reason for refusing %s", getName())
                 .containsAnyOf(
                         "more tasks than its keyGroupCount",
-                        job.version > 0 ? "shared arguments differ" : "more tasks");
+                        job.version > 0 ? "shared arguments differ" : "more tasks",
+                        processVersion < job.version ? "with another version" : "more tasks");
         kill();
         isRefused = true;
         cluster.getSimulation().schedule(RESTART_DELAY.toNanos(), this::start);
