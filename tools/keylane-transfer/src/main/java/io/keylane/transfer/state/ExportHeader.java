@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.JobGraph;
 import io.keylane.api.Limits;
+import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
@@ -19,7 +20,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,12 +73,15 @@ public record ExportHeader(
     /**
      * The watermarks of one operator that differ from those of the key groups. Each list has one number for all key groups,
      * or one for each.
+     *
+     * @param isRemoved true if the exported job no longer declares it; it then lacks the watermarks of the key groups
      */
     @JsonInclude(Include.NON_NULL)
     public record OperatorTime(
             @Nullable String name,
             @Nullable List<@Nullable Long> watermarks,
-            @Nullable List<@Nullable Long> cleanupWatermarks) {}
+            @Nullable List<@Nullable Long> cleanupWatermarks,
+            @Nullable Boolean isRemoved) {}
 
     static ExportHeader describeCheckpoint(
             PinnedCheckpoint pin,
@@ -111,10 +114,7 @@ public record ExportHeader(
                                 .toList(),
                 eventTime.expiryLimit(),
                 pin.catalog().listOperators().stream()
-                        .<@Nullable OperatorTime>map(name -> new OperatorTime(
-                                name,
-                                listWatermarks(eventTime, name, EventTimeState.Kind.EFFECTIVE, watermarks.length),
-                                listWatermarks(eventTime, name, EventTimeState.Kind.CLEANUP, watermarks.length)))
+                        .<@Nullable OperatorTime>map(name -> describeOperator(pin, eventTime, name))
                         .toList(),
                 formats.stream()
                         .filter(StateFormat::hasBase64Values)
@@ -125,6 +125,22 @@ public record ExportHeader(
                 pin.formerPartitionCounts(),
                 pin.jobInstanceId(),
                 pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));
+    }
+
+    private static OperatorTime describeOperator(PinnedCheckpoint pin, EventTimeState eventTime, String name) {
+        int keyGroupCount = pin.keyGroupWatermarks().length;
+        boolean isRemoved = eventTime.hasRemoval(name)
+                && pin.catalog().schemas().stream()
+                        .noneMatch(schema -> schema.operator().equals(name) && !schema.isRemoved());
+        return new OperatorTime(
+                name,
+                listWatermarks(
+                        eventTime,
+                        name,
+                        isRemoved ? EventTimeState.Kind.REMOVAL : EventTimeState.Kind.EFFECTIVE,
+                        keyGroupCount),
+                listWatermarks(eventTime, name, EventTimeState.Kind.CLEANUP, keyGroupCount),
+                isRemoved ? true : null);
     }
 
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
@@ -212,6 +228,13 @@ public record ExportHeader(
                 throw new IllegalArgumentException(
                         "source_offsets[%d] needs a source, a partition and an offset of at least 0"
                                 .formatted(positions.size()));
+            } else if (element.watermark == null && getMinWatermark() >= Timer.END_OF_INPUT_MILLIS) {
+                // This watermark would also mark the partition as ended.
+                throw new IllegalArgumentException(
+                        ("source_offsets[%d] has no watermark, and min_watermark=%d is the end of input of a finished job, after which"
+                                        + " no record is read. To continue, set min_watermark to a time such as expiry_limit=%s, and remove the"
+                                        + " watermarks and cleanup_watermarks of operators. Windows that have fired can then fire again")
+                                .formatted(positions.size(), minWatermark, expiryLimit));
             }
             positions.add(new SourcePosition(
                     element.source,
@@ -257,12 +280,15 @@ public record ExportHeader(
         return watermarks;
     }
 
-    /** Returns whether a job with {@code graph} adds both a source and an operator, which must then catch up. */
+    /** Returns whether a job with {@code graph} adds an operator that must catch up, since a source is new or behind, as a removed one is. */
     public boolean isExtendedBy(JobGraph graph) {
-        Set<String> sources = toPositions().stream().map(SourcePosition::source).collect(Collectors.toSet());
+        Map<String, Long> watermarksBySource = toPositions().stream()
+                .collect(Collectors.toMap(SourcePosition::source, SourcePosition::watermark, Math::min));
         return operators != null
                 && keyGroupCount != null
-                && graph.getOperations(Operation.Read.class).stream().anyMatch(read -> !sources.contains(read.name()))
+                && graph.getOperations(Operation.Read.class).stream()
+                        .anyMatch(read -> !watermarksBySource.containsKey(read.name())
+                                || watermarksBySource.get(read.name()) < getMinWatermark())
                 && graph.getOperations(Operation.Process.class).stream()
                         .anyMatch(process -> !listOperators().contains(process.name()));
     }
@@ -285,8 +311,10 @@ public record ExportHeader(
                 : state;
     }
 
+    /** Omits the removed ones. */
     private List<String> listOperators() {
         return Objects.requireNonNull(operators).stream()
+                .filter(operator -> !Boolean.TRUE.equals(Objects.requireNonNull(operator).isRemoved))
                 .map(operator -> Objects.requireNonNull(Objects.requireNonNull(operator).name))
                 .toList();
     }

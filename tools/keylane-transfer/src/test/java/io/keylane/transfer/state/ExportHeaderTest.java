@@ -1,7 +1,11 @@
 package io.keylane.transfer.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.function.Timer;
+import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
@@ -42,9 +46,29 @@ class ExportHeaderTest {
                 .isEqualTo(Long.MIN_VALUE);
     }
 
+    @Test
+    void keepsWatermarkOfRemovedOperatorBehindThoseOfKeyGroups() throws IOException {
+        EventTimeState eventTime = EventTimeState.INITIAL.recordRemovals(List.of("removed"), new long[] {2, 2});
+
+        EventTimeState imported = writeAndParseHeader(eventTime).toEventTime(true);
+
+        assertThat(imported.getWatermark("removed", EventTimeState.Kind.EFFECTIVE, 1))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void refusesNewOffsetsAtWatermarkOfFinishedJob() {
+        byte[] json = """
+                {"source_offsets":[{"source":"input","partition":0,"offset":0}],"min_watermark":%d,"expiry_limit":50}""".formatted(Timer.END_OF_INPUT_MILLIS).getBytes(UTF_8);
+
+        assertThatThrownBy(() -> ExportHeader.parseHeader(json, 0, json.length))
+                .hasMessageContainingAll("finished job", "expiry_limit=50");
+    }
+
     private static ExportHeader writeAndParseHeader(EventTimeState eventTime) throws IOException {
-        var catalog = new StateCatalog(Stream.of("first", "second")
-                .map(operator -> new StateSchema(operator, "", StateSchema.Kind.TIMERS, "", "", ""))
+        var catalog = new StateCatalog(Stream.of("first", "second", "removed")
+                .map(operator -> new StateSchema(
+                        operator, "", StateSchema.Kind.TIMERS, "", "", "", State.NO_EXPIRY, operator.equals("removed")))
                 .toList());
         var placement = new Placement(1, List.of(), new int[0], List.of());
         var pin = new PinnedCheckpoint(

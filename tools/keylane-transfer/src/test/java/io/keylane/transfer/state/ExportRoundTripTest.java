@@ -190,6 +190,34 @@ class ExportRoundTripTest {
         assertThat(importAndRender()).containsExactly(LINES.get(1).replace("1004", expectedExpiry));
     }
 
+    @ParameterizedTest(name = "sourceWatermark={0} isRemoved={1}")
+    @CsvSource({"10,true,true", "100,true,false", "10,false,false"})
+    void restartsWatermarkOnlyForAddedOperatorWithSourceThatIsBehind(
+            long sourceWatermark, boolean isRemoved, boolean isExtended) {
+        String fields =
+                "'source_offsets':[{'source':'input','partition':0,'offset':7,'watermark':%d}],'operators':[{'name':'op','is_removed':%b}]";
+
+        assertThat(isExtendedByJob(fields.formatted(sourceWatermark, isRemoved)))
+                .isEqualTo(isExtended);
+    }
+
+    /** Expected to fail: the header of release 0.1.0 does not say which operators are new. */
+    @Test
+    void failsToRestartWatermarkForPipelineThatIsAddedToExportOfFirstRelease() {
+        boolean isExtended = isExtendedByJob("'source_offsets':[{'source':'other','partition':0,'offset':7}]");
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(isExtended).isTrue());
+    }
+
+    private static boolean isExtendedByJob(String headerFields) {
+        byte[] json = ("{'key_group_count':2,'min_watermark':100," + headerFields + "}")
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+        return ExportHeader.parseHeader(json, 0, json.length)
+                .isExtendedBy(JobGraph.buildGraph(new Declarations(), List.of()));
+    }
+
     @Test
     void refusesExportWithClassesThatLackStoredStateOrField() {
         List<StateSchema> declared = StateSchema.describeGraph(graph);

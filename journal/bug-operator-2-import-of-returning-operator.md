@@ -1,0 +1,16 @@
+# operator-2: an import dropped the backlog of a pipeline that was declared again
+
+**Found by** a model's independent test of the operator's tools.
+
+**Symptom.** A source and its window were removed, and the job was later exported and imported for the version with both. 990 of the source's 1,000 waiting records were dropped as late.
+
+**Cause.** The header listed removed operators and sources like declared ones, so the operator started at `min_watermark`, and its source at its old offset.
+
+**Fix.** The header marks a removed operator, and has the watermark of its removal. An import restarts the key groups' watermarks if it adds an operator, and a source is new or behind `min_watermark`.
+It does not for every added operator, as an upgrade does, since the lines of an import may hold a renamed operator's state.
+
+**What remains.** A header of 0.1.0 lists no operators, so the import cannot tell which are new.
+
+**Tests.** `ExportHeaderTest.keepsWatermarkOfRemovedOperatorBehindThoseOfKeyGroups` and `ExportRoundTripTest.restartsWatermarkOnlyForAddedOperatorWithSourceThatIsBehind`. `failsToRestartWatermarkForPipelineThatIsAddedToExportOfFirstRelease` is expected to fail.
+
+**Cost.** One more optional field in export format 3.
