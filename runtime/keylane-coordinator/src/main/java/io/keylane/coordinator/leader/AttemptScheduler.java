@@ -102,12 +102,17 @@ final class AttemptScheduler {
     }
 
     HaltJob createHalt(JobRecord job, CheckpointTracker tracker, Lifecycle.Phase phase, @Nullable Failure failure) {
-        // The waiting successors of leaving workers, such as those with a new graph, resume the job.
+        // The waiting successors of leaving workers, such as those with a new graph, resume the job. So may excluded
+        // workers.
         boolean isAbandoned = rescaling.isJobAbandoned(job);
+        boolean awaitsExcludedWorker =
+                isAbandoned && !workers.getAdmitted().stream().allMatch(WorkerSession::isLeaving);
         long[] knownIncarnations = LongStream.concat(
                         job.attempt().workers().stream().mapToLong(AssignedWorker::incarnation),
                         workers.getSessions().stream()
-                                .filter(session -> !isAbandoned || session.isLeaving())
+                                .filter(session -> !isAbandoned
+                                        || session.isLeaving()
+                                        || (!session.isAdmitted && session.hasHadAssignment()))
                                 .mapToLong(session -> session.incarnation))
                 .distinct()
                 .toArray();
@@ -117,7 +122,7 @@ final class AttemptScheduler {
                 ? List.of()
                 : tracker.declineAll(job, "The attempt failed: " + StatusReporter.getFirstLine(failure.maskMessage()));
         return new HaltJob(
-                new Lifecycle(phase, failure, failureCount, knownIncarnations, !isAbandoned),
+                new Lifecycle(phase, failure, failureCount, knownIncarnations, !awaitsExcludedWorker),
                 declined,
                 tracker.getStreamPositions());
     }

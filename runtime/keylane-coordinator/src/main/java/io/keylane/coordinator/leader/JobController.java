@@ -321,12 +321,13 @@ final class JobController {
         return failure == null ? null : scheduler.createHalt(job, checkpoints, Lifecycle.Phase.LOG_LOST, failure);
     }
 
-    /** Returns whether a worker is about to resume a stopped job, although an operator waits for its stop. */
+    /** Returns whether a process that exists could resume a stopped job, although an operator waits for its stop. */
     private boolean needsRenewedStop(JobRecord job) {
         return job.lifecycle().phase() == Lifecycle.Phase.STOPPED
                 && stopRequests.hasRequest()
                 && !stopRequests.isOnlyForImport()
-                && workers.hasResumingWorker(job);
+                && !(job.lifecycle().ignoresFormerWorkers()
+                        && workers.getSessions().stream().allMatch(session -> session.isKnownTo(job)));
     }
 
     private Change planRenewedStop(JobRecord job, CheckpointTracker checkpoints) {

@@ -72,6 +72,11 @@ final class WorkerSession {
                 || (job.lifecycle().ignoresFormerWorkers() && registration != null && registration.hasHadAssignment());
     }
 
+    /** A registration may be older than the process's first assignment. */
+    boolean hasHadAssignment() {
+        return assignmentNanos >= 0 || registration == null || registration.hasHadAssignment();
+    }
+
     boolean hasSameGraph(WorkerSession other) {
         return graphFingerprint.equals(other.graphFingerprint)
                 && (registration == null
