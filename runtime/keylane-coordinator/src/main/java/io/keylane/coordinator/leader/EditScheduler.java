@@ -216,7 +216,8 @@ final class EditScheduler {
                 plan.eventTime(),
                 plan.formerPartitionCounts(),
                 storage.recovery.findHighestAttempt(request.jobName()),
-                request.replacedCheckpoint());
+                request.replacedCheckpoint(),
+                plan.commandSchemas());
     }
 
     private @Nullable Editor findEditor() {
@@ -249,7 +250,7 @@ final class EditScheduler {
         context.sendMessage(receiver.nodeName, directive);
     }
 
-    private static EditDirective createDirective(EditRequest request, EditStatus status, String reason) {
+    static EditDirective createDirective(EditRequest request, EditStatus status, String reason) {
         return new EditDirective(request.editorId(), status, reason, null);
     }
 }

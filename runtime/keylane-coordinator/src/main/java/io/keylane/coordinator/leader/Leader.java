@@ -31,6 +31,8 @@ import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
 import io.keylane.protocol.message.DirectiveRejection;
 import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditRequest;
+import io.keylane.protocol.message.EditMessage.EditStatus;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
@@ -372,6 +374,7 @@ public final class Leader implements MessageHandler {
 
     private void handleEditRequest(String senderName, EditRequest request) {
         EditDirective end = EditScheduler.findEnd(context.state, request);
+        end = end == null ? findWorkerConflict(request) : end;
         if (end != null) {
             context.sendMessage(senderName, end);
             return;
@@ -379,6 +382,22 @@ public final class Leader implements MessageHandler {
         JobController controller = controllers.getController(EditScheduler.getEditedJobName(request));
         controller.edits.handleRequest(senderName, request, controller.findJob());
         controller.update();
+    }
+
+    /** Refuses an import before it starts if live workers would be refused at its end. */
+    private @Nullable EditDirective findWorkerConflict(EditRequest request) {
+        ImportPlan plan = request.importPlan();
+        String field = plan == null || request.attempt() != 0 || !controllers.hasController(request.jobName())
+                ? null
+                : controllers.getController(request.jobName()).workers.findDiscardedField(plan);
+        return field == null
+                ? null
+                : EditScheduler.createDirective(
+                        request,
+                        EditStatus.REFUSED,
+                        ("Nothing was imported: the running workers lack %s, and would discard its values. Upgrade the job first, or end"
+                                        + " its workers and start the new version after the import")
+                                .formatted(field));
     }
 
     private void dropController(String jobName) {

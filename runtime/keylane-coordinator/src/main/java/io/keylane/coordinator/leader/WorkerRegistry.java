@@ -9,10 +9,12 @@ import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
 import io.keylane.protocol.message.ControlMessage.RegistrationRequest;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -132,6 +134,20 @@ final class WorkerRegistry {
         return getEligible().stream().anyMatch(session -> !session.isKnownTo(job));
     }
 
+    /** Names a state or field of {@code plan} that an eligible process could otherwise read and would discard, or returns null. */
+    @Nullable
+    String findDiscardedField(ImportPlan plan) {
+        return getEligible().stream()
+                .map(session -> session.registration)
+                .filter(Objects::nonNull)
+                .map(WorkerRegistration::schemas)
+                .filter(schemas -> plan.catalog().findUpgradeConflict(schemas) == null)
+                .map(schemas -> ImportedFields.findDiscardedField(plan.catalog(), plan.commandSchemas(), schemas))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Returns the first worker of {@code attempt} that is dead, replaced or refused, or null. */
     @Nullable
     AssignedWorker findLostWorker(Attempt attempt) {
@@ -209,6 +225,17 @@ final class WorkerRegistry {
         String schemaConflict = job == null ? null : job.storedCatalog().findUpgradeConflict(registration.schemas());
         if (schemaConflict != null) {
             refuseWorker(session, schemaConflict);
+            return;
+        }
+        String discardedField = job == null
+                ? null
+                : ImportedFields.findDiscardedField(job.storedCatalog(), job.importSchemas(), registration.schemas());
+        if (discardedField != null) {
+            refuseWorker(
+                    session,
+                    ("This version of the job lacks %s, whose imported values it would discard. Start the version"
+                                    + " that the import or restore was run with, or repeat that command with this version")
+                            .formatted(discardedField));
             return;
         }
         if (job != null && job.lifecycle().needsNewWorker() && !session.isKnownTo(job)) {

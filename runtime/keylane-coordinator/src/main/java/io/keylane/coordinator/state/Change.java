@@ -10,6 +10,7 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.StreamPosition;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +135,7 @@ public sealed interface Change {
      *
      * @param highestReportedAttempt of the replaced job, on any node; it exceeds the log's if that has lost entries
      * @param replacedCheckpoint the checkpoint of the replaced job against which the import has checked its output
+     * @param commandSchemas as in the import's plan
      */
     record FinishImport(
             boolean replacesJob,
@@ -143,7 +145,8 @@ public sealed interface Change {
             @Nullable EventTimeState eventTime,
             Map<String, List<Integer>> formerPartitionCounts,
             int highestReportedAttempt,
-            @Nullable CheckpointId replacedCheckpoint)
+            @Nullable CheckpointId replacedCheckpoint,
+            List<StateSchema> commandSchemas)
             implements Change {}
 
     /** Ends the attempt, so that none that has read the record completes a checkpoint. Later attempts skip it. */

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param decidedEpoch the highest epoch of the attempt that is completed or declined; initially the parent's epoch
  * @param skippedRecords all that commands have named, also those that the job has passed
  * @param isImported whether an import or a restore has created the job
+ * @param importSchemas what the version of that command declares; empty from the job's first checkpoint on
  */
 public record JobRecord(
         int jobId,
@@ -47,7 +48,8 @@ public record JobRecord(
         Lifecycle lifecycle,
         List<CheckpointId> pins,
         List<SkippedRecord> skippedRecords,
-        boolean isImported) {
+        boolean isImported,
+        List<StateSchema> importSchemas) {
     /** A job can apply 100 commands per second for 300 years. */
     private static final int REVISION_BITS = 40;
 
@@ -68,7 +70,8 @@ public record JobRecord(
                 Lifecycle.INITIAL,
                 List.of(),
                 List.of(),
-                false);
+                false,
+                List.of());
     }
 
     /** Returns the job that this import becomes. Its next attempt follows all that its name has had. */
@@ -89,7 +92,8 @@ public record JobRecord(
                 Lifecycle.INITIAL,
                 List.of(),
                 List.of(),
-                true);
+                true,
+                finish.commandSchemas());
     }
 
     /** Returns the last completed checkpoint. */
@@ -283,6 +287,7 @@ public record JobRecord(
                 newLifecycle,
                 List.copyOf(newPins),
                 newSkippedRecords,
-                isImported);
+                isImported,
+                change instanceof CompleteCheckpoint ? List.of() : importSchemas);
     }
 }

@@ -43,6 +43,14 @@ class RecoveryPointTest {
     private static RecoveryPoint importState(@Nullable EventTimeState eventTime, long watermark) {
         return RecoveryPoint.createInitial(1)
                 .withImportedInput(new Change.FinishImport(
-                        false, StateCatalog.EMPTY, List.of(), new long[] {watermark}, eventTime, Map.of(), 0, null));
+                        false,
+                        StateCatalog.EMPTY,
+                        List.of(),
+                        new long[] {watermark},
+                        eventTime,
+                        Map.of(),
+                        0,
+                        null,
+                        List.of()));
     }
 }

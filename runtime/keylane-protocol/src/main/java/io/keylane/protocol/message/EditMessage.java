@@ -5,6 +5,7 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public sealed interface EditMessage extends Message {
      * @param eventTime null if the imported state has only the watermarks of its key groups
      * @param formerPartitionCounts as in the assignment
      * @param discardedJobId the job of an unfinished import that this one replaces instead of continuing it, or 0
+     * @param commandSchemas what the job's version on the command's class path declares
      */
     record ImportPlan(
             String instanceId,
@@ -38,7 +40,29 @@ public sealed interface EditMessage extends Message {
             boolean replacesJob,
             @Nullable EventTimeState eventTime,
             Map<String, List<Integer>> formerPartitionCounts,
-            int discardedJobId) {}
+            int discardedJobId,
+            List<StateSchema> commandSchemas) {
+        public ImportPlan(
+                String instanceId,
+                int keyGroupCount,
+                List<SourcePosition> positions,
+                StateCatalog catalog,
+                boolean replacesJob,
+                @Nullable EventTimeState eventTime,
+                Map<String, List<Integer>> formerPartitionCounts,
+                int discardedJobId) {
+            this(
+                    instanceId,
+                    keyGroupCount,
+                    positions,
+                    catalog,
+                    replacesJob,
+                    eventTime,
+                    formerPartitionCounts,
+                    discardedJobId,
+                    List.of());
+        }
+    }
 
     /**
      * An epoch that has a quorum.

@@ -40,6 +40,7 @@ public final class StateImporter {
     private final String jobName;
     private final StateSource source;
     private final List<SourcePosition> positions;
+    private final List<StateSchema> commandSchemas;
     private final boolean replacesJob;
     private final OutputGuard guard;
     private final ProgressReporter progress = new ProgressReporter("Importing");
@@ -56,8 +57,9 @@ public final class StateImporter {
             StateSource source,
             boolean replacesJob,
             OutputGuard guard) {
+        this.commandSchemas = StateSchema.describeGraph(graph);
         if (replacesJob) {
-            RunningVersionGuard.checkWorkers(client, jobName, source.getCatalog(), StateSchema.describeGraph(graph));
+            RunningVersionGuard.checkWorkers(client, jobName, source.getCatalog(), commandSchemas);
         }
         this.client = client;
         this.jobName = jobName;
@@ -124,7 +126,8 @@ public final class StateImporter {
                 replacesJob,
                 source.getEventTime(),
                 source.getFormerPartitionCounts(),
-                discardedJobId);
+                discardedJobId,
+                commandSchemas);
         try (ToolSession session = new ToolSession(client.getAccess())) {
             var editor = new StateEditor(
                     session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);
