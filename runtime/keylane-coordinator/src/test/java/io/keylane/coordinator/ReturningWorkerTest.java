@@ -38,6 +38,24 @@ final class ReturningWorkerTest {
 
     @Test
     void staysStoppedAfterStopWhileWaitingWorkerIsPaused() {
+        stopJobWithPausedWaitingWorker();
+
+        assertOnlyNewProcessesResumeJob(1);
+    }
+
+    @Test
+    void keepsPausedWorkerListedWhenNextLeaderRenewsStop() {
+        stopJobWithPausedWaitingWorker();
+        cluster.log.changeLeader();
+        cluster.runForMillis(2000);
+        cluster.startWorker("worker-0");
+        cluster.runForMillis(500);
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 1000);
+
+        assertOnlyNewProcessesResumeJob(1);
+    }
+
+    private void stopJobWithPausedWaitingWorker() {
         cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 1000);
         workers.forEach(worker -> cluster.crashNode(worker.getName()));
         cluster.runForMillis(5000);
@@ -46,8 +64,6 @@ final class ReturningWorkerTest {
         cluster.simulation.findRunningNode("worker-1").setPaused(true);
         cluster.runForMillis(5000);
         cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 1000);
-
-        assertOnlyNewProcessesResumeJob(1);
     }
 
     private void assertOnlyNewProcessesResumeJob(int stoppedAttempt) {

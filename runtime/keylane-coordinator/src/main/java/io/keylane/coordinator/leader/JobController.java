@@ -332,7 +332,10 @@ final class JobController {
 
     private Change planRenewedStop(JobRecord job, CheckpointTracker checkpoints) {
         HaltJob halt = scheduler.createHalt(job, checkpoints, Lifecycle.Phase.STOPPED, null);
-        return new HaltJob(halt.lifecycle(), List.of(), job.recoveryPoint().streams());
+        // Only an earlier leader may have known some of the processes that the current halt lists.
+        Lifecycle renewed =
+                halt.lifecycle().addKnownIncarnations(job.lifecycle().knownIncarnations());
+        return new HaltJob(renewed, List.of(), job.recoveryPoint().streams());
     }
 
     private @Nullable Change planDeletion() {

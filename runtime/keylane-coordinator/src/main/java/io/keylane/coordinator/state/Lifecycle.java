@@ -2,6 +2,7 @@ package io.keylane.coordinator.state;
 
 import io.keylane.protocol.Failure;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,13 @@ public record Lifecycle(
 
     public boolean isKnown(long incarnation) {
         return Arrays.stream(knownIncarnations).anyMatch(known -> known == incarnation);
+    }
+
+    public Lifecycle addKnownIncarnations(long[] incarnations) {
+        long[] union = LongStream.concat(Arrays.stream(knownIncarnations), Arrays.stream(incarnations))
+                .distinct()
+                .toArray();
+        return new Lifecycle(phase, failure, failureCount, union, ignoresFormerWorkers);
     }
 
     Lifecycle activate() {
