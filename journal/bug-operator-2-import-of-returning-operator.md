@@ -8,9 +8,11 @@
 
 **Fix.** The header marks a removed operator, and has the watermark of its removal. An import restarts the key groups' watermarks if it adds an operator, and a source is new or behind `min_watermark`.
 It does not for every added operator, as an upgrade does, since the lines of an import may hold a renamed operator's state.
+A header of 0.1.0 lists no operators, so the import cannot tell which are new. If the job adds a source, it is refused until they are listed.
 
-**What remains.** A header of 0.1.0 lists no operators, so the import cannot tell which are new.
+**What remains.** Exports of 0.1.0 and 0.2.0 do not mark a removed operator. Their header equals that of a declared operator with an idle source, whose fired windows would open again if its watermark restarted.
+A refusal would reject every such export with an idle partition.
 
-**Tests.** `ExportHeaderTest.keepsWatermarkOfRemovedOperatorBehindThoseOfKeyGroups` and `ExportRoundTripTest.restartsWatermarkOnlyForAddedOperatorWithSourceThatIsBehind`. `failsToRestartWatermarkForPipelineThatIsAddedToExportOfFirstRelease` is expected to fail.
+**Tests.** `ExportHeaderTest.keepsWatermarkOfRemovedOperatorBehindThoseOfKeyGroups`, `ExportRoundTripTest.restartsWatermarkOnlyForAddedOperatorWithSourceThatIsBehind` and `refusesAddedSourceUntilHeaderOfFirstReleaseListsOperators`. `failsToRestartWatermarkForOperatorThatWasRemovedInExportOfEarlierRelease` is expected to fail.
 
 **Cost.** One more optional field in export format 3.

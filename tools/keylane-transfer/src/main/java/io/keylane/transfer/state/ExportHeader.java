@@ -11,6 +11,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.Limits;
 import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SourcePosition;
@@ -280,10 +281,27 @@ public record ExportHeader(
         return watermarks;
     }
 
-    /** Returns whether a job with {@code graph} adds an operator that must catch up, since a source is new or behind, as a removed one is. */
+    /**
+     * Returns whether a job with {@code graph} adds an operator that must catch up, since a source is new or behind, as a
+     * removed one is.
+     *
+     * @throws StartupException if a source is new, and the header does not say which operators are
+     */
     public boolean isExtendedBy(JobGraph graph) {
         Map<String, Long> watermarksBySource = toPositions().stream()
                 .collect(Collectors.toMap(SourcePosition::source, SourcePosition::watermark, Math::min));
+        if (checkpoint != null && getMinWatermark() > Long.MIN_VALUE && (operators == null || keyGroupCount == null)) {
+            for (var read : graph.getOperations(Operation.Read.class)) {
+                if (!watermarksBySource.containsKey(read.name())) {
+                    throw new StartupException(
+                            ("The export has no offset for source='%s', whose records an added operator would drop as late"
+                                            + " unless the header has key_group_count and lists all operators of the exported job."
+                                            + " Add them, as in \"operators\":[{\"name\":\"OPERATOR\"}], or import for the exported version"
+                                            + " and upgrade afterwards")
+                                    .formatted(read.name()));
+                }
+            }
+        }
         return operators != null
                 && keyGroupCount != null
                 && graph.getOperations(Operation.Read.class).stream()

@@ -201,10 +201,23 @@ class ExportRoundTripTest {
                 .isEqualTo(isExtended);
     }
 
-    /** Expected to fail: the header of release 0.1.0 does not say which operators are new. */
     @Test
-    void failsToRestartWatermarkForPipelineThatIsAddedToExportOfFirstRelease() {
-        boolean isExtended = isExtendedByJob("'source_offsets':[{'source':'other','partition':0,'offset':7}]");
+    void refusesAddedSourceUntilHeaderOfFirstReleaseListsOperators() {
+        String fields = "'checkpoint':'1-5','source_offsets':[{'source':'%s','partition':0,'offset':7}]";
+
+        assertThatExceptionOfType(StartupException.class)
+                .isThrownBy(() -> isExtendedByJob(fields.formatted("other")))
+                .withMessageContaining("no offset for source='input'");
+        assertThat(isExtendedByJob(fields.formatted("other") + ",'operators':[{'name':'former'}]"))
+                .isTrue();
+        assertThat(isExtendedByJob(fields.formatted("input"))).isFalse();
+    }
+
+    /** Expected to fail: the header of release 0.2.0 lists a removed operator like a declared one. */
+    @Test
+    void failsToRestartWatermarkForOperatorThatWasRemovedInExportOfEarlierRelease() {
+        boolean isExtended = isExtendedByJob(
+                "'format_version':2,'source_offsets':[{'source':'input','partition':0,'offset':7,'watermark':10}],'operators':[{'name':'op'}]");
 
         assertThatExceptionOfType(AssertionError.class)
                 .isThrownBy(() -> assertThat(isExtended).isTrue());
