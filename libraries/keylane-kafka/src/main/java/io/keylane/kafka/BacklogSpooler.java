@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
+import io.keylane.kafka.BacklogIndex.ScanRequest;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordSpool;
 import java.io.IOException;
@@ -14,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies the expiring records of a merged topic into a {@link RecordSpool}, from the start of a scan until the merge has passed all
- * copies. So the merge can wait for each scan, although it stays at the oldest offsets meanwhile.
+ * Copies the expiring records of a merged topic into a {@link RecordSpool}, from the start of a scan until the merge has passed the
+ * scanned records and all copies. So the merge can wait for each scan, although it stays at the oldest offsets meanwhile.
  *
  * <p>Its failures are not those of the job: a reader fails only at an offset that both Kafka and the spool lack.
  *
@@ -38,6 +39,7 @@ final class BacklogSpooler implements AutoCloseable {
     private final long[] nextOffsets;
 
     private final long[] maxTimestamps;
+    private final long[] scanEndOffsets;
     private @Nullable Reader reader;
     private boolean isActive;
     private boolean isFull;
@@ -57,6 +59,7 @@ final class BacklogSpooler implements AutoCloseable {
         this.wakeUp = wakeUp;
         retention = new RetentionMonitor(topic, partitionCount, wakeUp);
         nextOffsets = new long[partitionCount];
+        scanEndOffsets = new long[partitionCount];
         maxTimestamps = new long[partitionCount];
         Arrays.fill(maxTimestamps, Long.MIN_VALUE);
     }
@@ -66,12 +69,17 @@ final class BacklogSpooler implements AutoCloseable {
         maxTimestamps[partition] = Math.max(maxTimestamps[partition], timestamp);
     }
 
-    /** Writes a bounded part of the fetched records. */
-    void pollRecords(boolean isScanning) {
-        if (isActive && !isScanning && hasPassedSpool()) {
+    /** Writes a bounded part of the fetched records. {@code scan} is the running one. */
+    void pollRecords(@Nullable ScanRequest scan) {
+        if (scan != null) {
+            Arrays.setAll(
+                    scanEndOffsets, partition -> Math.max(scanEndOffsets[partition], scan.endOffsets()[partition]));
+        }
+        boolean hasBacklog = scan != null || !hasPassedOffsets(partition -> scanEndOffsets[partition]);
+        if (isActive && !hasBacklog && hasPassedOffsets(spool::getEndOffset)) {
             close();
         }
-        if (!isActive && !isScanning) {
+        if (!isActive && !hasBacklog) {
             return;
         }
         retention.requestLookup();
@@ -90,9 +98,9 @@ final class BacklogSpooler implements AutoCloseable {
         isActive = false;
     }
 
-    private boolean hasPassedSpool() {
+    private boolean hasPassedOffsets(IntToLongFunction getEndOffset) {
         return IntStream.range(0, nextOffsets.length)
-                .allMatch(partition -> getOutputOffset.applyAsLong(partition) >= spool.getEndOffset(partition));
+                .allMatch(partition -> getOutputOffset.applyAsLong(partition) >= getEndOffset.applyAsLong(partition));
     }
 
     private boolean isExpiring(int partition) {

@@ -263,14 +263,13 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         if (request != null) {
             if (scanner == null) {
                 scanner = new BacklogScanner(topic, request, merger.getBacklogIndex(), alignment, spool, wakeUp);
-                inputs.forEach(
-                        input -> spooler.observeTimestamp(input.partition, merger.getHeadTimestamp(input.partition)));
             }
             if (scanner.pollRecords(request)) {
                 wakeUp.run();
             }
         }
-        spooler.pollRecords(request != null);
+        inputs.forEach(input -> spooler.observeTimestamp(input.partition, merger.getHeadTimestamp(input.partition)));
+        spooler.pollRecords(request);
     }
 
     private void closeScanner() {

@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.KeyMovement;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Readers of a topic that has grown from 2 to 3 partitions, which moves keys between all of them. */
 class AddedPartitionTest extends BrokerFixture {
     private static final int KEY_COUNT = 30;
+    private static final int BACKLOG_RECORD_COUNT = 1000;
     private static final long START_MILLIS = 1_700_000_000_000L;
 
     private int roundCount;
@@ -367,6 +369,65 @@ class AddedPartitionTest extends BrokerFixture {
                 reader.pollUntil(() -> merging.get().getSpooledOffset(0) == 0);
             }
         }
+    }
+
+    @Test
+    void readsRecordsThatBeginToExpireAfterScan() throws Exception {
+        try (TestReader reader = openReaderAndExpireScannedBacklog()) {
+            reader.pollUntil(() -> reader.records.size() == BACKLOG_RECORD_COUNT + 1);
+
+            assertThat(reader.nextOffset).isEqualTo(BACKLOG_RECORD_COUNT);
+        }
+    }
+
+    /** Expected to fail: the spool ends with its reader. */
+    @Test
+    void readsSpooledRecordsInNextAttempt() throws Exception {
+        List<PartitionOffset> checkpoint;
+        try (TestReader reader = openReaderAndExpireScannedBacklog()) {
+            checkpoint = new ArrayList<>(source.discoverPartitions());
+            checkpoint.set(0, reader.getCheckpoint().get(0));
+        }
+        source.setAlignment(new ManualAlignment(List.of(2, 32)));
+        try (var reader = new TestReader(source, checkpoint)) {
+            assertThatExceptionOfType(AssertionError.class)
+                    .isThrownBy(() -> assertThatCode(() -> reader.pollUntil(() -> !reader.records.isEmpty()))
+                            .doesNotThrowAnyException())
+                    .withMessageContaining("no longer has the next offsets");
+        }
+    }
+
+    /** The quiet partition's record requests the only scan. The retention is lowered after it, and the backlog is then deleted. */
+    private TestReader openReaderAndExpireScannedBacklog() throws Exception {
+        topic += "-expiring";
+        broker.createTopic(new NewTopic(topic, 32, (short) 1).configs(Map.of("retention.ms", "-1")));
+        source = KafkaSource.builder(cluster, topic).build();
+        List<PartitionOffset> starts = source.discoverPartitions();
+        long retentionMillis = TimeUnit.DAYS.toMillis(7);
+        long oldMillis = System.currentTimeMillis() - retentionMillis + TimeUnit.MINUTES.toMillis(30);
+        List<ProducerRecord<String, String>> records = new ArrayList<>();
+        records.add(new ProducerRecord<>(topic, 1, oldMillis - 1000, "quiet", "0"));
+        for (int index = 0; index < BACKLOG_RECORD_COUNT; index++) {
+            records.add(new ProducerRecord<>(topic, 0, oldMillis + index, "other-" + index, "v".repeat(10_000)));
+        }
+        broker.produceRecords(records);
+        var identifiedTopic =
+                new Fetcher.Topic(cluster.getProperties(), topic, starts.get(0).identity());
+        var merging = new AtomicReference<MergingReader>();
+        var reader = new TestReader(starts, wakeUp -> {
+            merging.set(new MergingReader(
+                    identifiedTopic, starts, new ManualAlignment(List.of(2, 32)), 0, 256 << 10, wakeUp));
+            return merging.get();
+        });
+        reader.pollUntil(() -> reader.records.size() >= 10);
+        broker.changeConfig(
+                new ConfigResource(ConfigResource.Type.TOPIC, topic), "retention.ms", Long.toString(retentionMillis));
+        while (merging.get().getSpooledOffset(0) < BACKLOG_RECORD_COUNT) {
+            merging.get().pollRecords(reader, 0);
+            Thread.sleep(10);
+        }
+        broker.deleteRecords(new TopicPartition(topic, 0), BACKLOG_RECORD_COUNT);
+        return reader;
     }
 
     @Test
