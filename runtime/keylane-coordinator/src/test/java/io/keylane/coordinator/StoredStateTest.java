@@ -161,6 +161,7 @@ final class StoredStateTest {
 
         assertThat(cluster.getLeader().deleteJob("imported", true)).isNotCompletedExceptionally();
         cluster.runUntil(() -> worker.assignment != null, 30_000);
+        assertThat(worker.assignment.takeover().discardedInstanceIds()).containsExactly("instance");
     }
 
     @Test

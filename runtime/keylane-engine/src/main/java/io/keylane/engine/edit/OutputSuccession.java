@@ -116,9 +116,10 @@ public record OutputSuccession(
         return isFirstUnknown ? UNKNOWN_TOPICS : null;
     }
 
-    /** Returns why {@link #findRepeatedOutput} cannot see the output of a predecessor that has run, or null. It only reads. */
+    /** Returns why {@link #findRepeatedOutput} cannot see the output of the predecessor, or null. It only reads. */
     public @Nullable String findUntrackedOutput() {
-        boolean isUntracked = streamCount > 0
+        // A predecessor without streams at the savepoint may have run since, unless the coordinators know it as idle.
+        boolean isUntracked = (streamCount > 0 || idleThroughEpoch == 0)
                 && inspectStreams().values().stream().allMatch(stream -> isReservation(stream.progress()))
                 && destination.mayHaveUntrackedOutput(predecessorId);
         return isUntracked ? UNTRACKED_OUTPUT : null;

@@ -105,11 +105,18 @@ class OutputSuccessionTest {
     }
 
     @Test
-    void findsOutputWithoutProgressOnlyIfOriginalHasRun() {
+    void findsOutputWithoutProgressIfOriginalMayHaveRun() {
         assertThat(succession.findUntrackedOutput()).isNull();
         destination.hasUntrackedOutput = true;
         assertThat(succession.findUntrackedOutput()).contains("no progress");
-        assertThat(new OutputSuccession(destination, "original", new CheckpointId(1, 1), 0).findUntrackedOutput())
+        var imported = new CheckpointId(1, 1);
+        var beforeFirstAttempt = new OutputSuccession(destination, "original", imported, 0);
+        assertThat(beforeFirstAttempt.findUntrackedOutput()).contains("no progress");
+        assertThat(beforeFirstAttempt
+                        .withJobOutput("original", 2, new CheckpointId(2, 2))
+                        .findUntrackedOutput())
+                .contains("no progress");
+        assertThat(beforeFirstAttempt.withJobOutput("original", 0, imported).findUntrackedOutput())
                 .isNull();
 
         succession.findRepeatedOutput(OTHER_SUCCESSOR_ID, true);

@@ -91,15 +91,15 @@ public interface OutputGuard {
         var succession = successionFactory.apply(destination);
         return (instanceId, isFinal) -> {
             rewindGuard.checkOutput(instanceId, isFinal);
-            String untrackedOutput = succession.findUntrackedOutput();
+            OutputResponse job = client.describeOutput();
+            OutputSuccession current = succession
+                    .withDiscardedIds(job.discardedInstanceIds())
+                    .withJobOutput(job.isLogLost() ? "" : job.instanceId(), job.lastOutputEpoch(), job.checkpoint());
+            String untrackedOutput = current.findUntrackedOutput();
             if (untrackedOutput != null) {
                 throw createRefusal(untrackedOutput);
             }
-            OutputResponse job = client.describeOutput();
-            String conflict = succession
-                    .withDiscardedIds(job.discardedInstanceIds())
-                    .withJobOutput(job.isLogLost() ? "" : job.instanceId(), job.lastOutputEpoch(), job.checkpoint())
-                    .findRepeatedOutput(instanceId, isFinal);
+            String conflict = current.findRepeatedOutput(instanceId, isFinal);
             if (conflict != null) {
                 throw createRefusal(conflict);
             }
