@@ -130,6 +130,10 @@ final class RaftCluster implements AutoCloseable {
         }
     }
 
+    String describeFailure(String name) {
+        return nodes.get(name).log.describeFailure();
+    }
+
     boolean isVerified(String name) {
         return nodes.get(name).log.isVerified();
     }
