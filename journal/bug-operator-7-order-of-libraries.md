@@ -8,7 +8,9 @@
 
 **Fix.** For each name with different contents in several entries, the hash also covers the one that is loaded. Licenses and module descriptors are exempt.
 
-**What remains.** The JVM expands a wildcard before the process starts, so jars of one directory on the class path look like one. Their order is replaced by that of their names.
+**Failed attempt.** The first form also sorted jars of one directory that another entry separates, which a model's independent reading noticed. `JobCodeTest.coversOrderOfLibrariesThatAnotherDirectorySeparates` shows it.
+
+**What remains.** The JVM expands a wildcard before the process starts, so adjacent jars of one directory on the class path look like one. Their order is replaced by that of their names.
 Otherwise an ordinary `lib/*` with two `reference.conf` files would refuse workers on some machines.
 
 **Tests.** `JobCodeTest.coversOrderOfLibrariesWithDifferentFilesOfOneName` and `ignoresOrderOfWildcardAndOfLicenses`. `failsToCoverOrderOfLibrariesInOneDirectoryOfClassPath` is the expected failure.

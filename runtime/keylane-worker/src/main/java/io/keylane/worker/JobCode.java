@@ -19,11 +19,12 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.TreeMap;
@@ -115,13 +116,20 @@ public final class JobCode {
         return List.copyOf(entries);
     }
 
-    /** Sorts the entries of each directory by name, since the order of a wildcard differs between machines. */
+    /** Sorts adjacent entries of one directory by name, since the order of a wildcard differs between machines. */
     private static List<Path> sortSiblings(List<Path> classPath) {
-        Map<Path, Set<Path>> entriesByDirectory = new LinkedHashMap<>();
-        classPath.forEach(entry -> entriesByDirectory
-                .computeIfAbsent(entry.resolveSibling(""), unused -> new TreeSet<>())
-                .add(entry));
-        return entriesByDirectory.values().stream().flatMap(Set::stream).toList();
+        List<Path> entries = new ArrayList<>(classPath);
+        int startIndex = 0;
+        for (int index = 1; index <= entries.size(); index++) {
+            if (index == entries.size()
+                    || !Objects.equals(
+                            entries.get(index).getParent(),
+                            entries.get(startIndex).getParent())) {
+                Collections.sort(entries.subList(startIndex, index));
+                startIndex = index;
+            }
+        }
+        return entries;
     }
 
     private static List<Path> readManifestClassPath(Path entry) throws IOException {

@@ -121,6 +121,17 @@ class JobCodeTest {
         assertThat(computeHashesOfBothOrders(secondDirectory, fileName)).hasSize(isSameVersion ? 1 : 2);
     }
 
+    @Test
+    void coversOrderOfLibrariesThatAnotherDirectorySeparates() throws IOException {
+        Path job = writeJar("libs/job.jar", Map.of("Job.class", "1"));
+        Path library = writeJar("libs/library.jar", Map.of("rule.txt", "1"));
+        Path patch = writeJar("patches/patch.jar", Map.of("rule.txt", "2"));
+
+        assertThat(Stream.of(List.of(job, library, patch), List.of(job, patch, library)))
+                .map(classPath -> JobCode.computeHash(job, JobCode.selectReachableEntries(job, classPath, home)))
+                .doesNotHaveDuplicates();
+    }
+
     /** Expected to fail: the process sees the same class path as from a wildcard, whose order differs between machines. */
     @Test
     void failsToCoverOrderOfLibrariesInOneDirectoryOfClassPath() throws IOException {
