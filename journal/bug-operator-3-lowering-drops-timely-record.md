@@ -13,3 +13,5 @@
 **Test.** `WatermarkScenarioTest.addsRecordAtEndOfWindowThatFiredBeforeWatermarkWasLowered`.
 
 **Cost.** If the command fails while the timers of one millisecond have partly fired, a record at that millisecond can fire its window a second time, as it would after the command.
+
+**Unconfirmed remainder.** An import with a lowered watermark keeps those entries if the export lies between two timers of one millisecond. A first attempt to omit them read a line's `value` twice, failed its test, and was undone.
