@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import static io.keylane.store.StoreFixtures.copyShard;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,6 +121,32 @@ final class MergeSpaceTest {
         assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
     }
 
+    /** Expected to fail: the merge is due when a third of the shard is overwritten, and then no longer fits. */
+    @Test
+    void failsToReclaimOverwrittenValuesWhileMergeStillFits() {
+        int keyCount = 2000;
+        disk.setCapacityBytes((long) keyCount * VALUE_BYTES * 11 / 4);
+
+        assertThatThrownBy(() -> {
+                    for (int count = 0; count < 20; count++) {
+                        overwriteValues(store, count % 5 * keyCount / 5, keyCount / 5);
+                        runtime.runFor(Duration.ofSeconds(5));
+                    }
+                })
+                .hasMessageContaining("No space left");
+    }
+
+    /** Expected to fail: a shard keeps its outdated runs until the copy that replaces them is complete. */
+    @Test
+    void failsToReplaceShardWhoseCopyFitsOnlyWithoutIt() {
+        overwriteValues(store);
+        LsmStateStore source = openStore(new SimulatedStoreDisk(), new SimpleMeterRegistry());
+        overwriteValues(source);
+        disk.setCapacityBytes(LIVE_BYTES * 3 / 2);
+
+        assertThatThrownBy(() -> copyShard(source, 0, store, 0)).hasMessageContaining("No space left");
+    }
+
     @Test
     void returnsFreeExtentsWhenDiskBecomesFull() {
         for (int count = 0; count < 4; count++) {
@@ -155,9 +182,13 @@ final class MergeSpaceTest {
     }
 
     private void overwriteValues(LsmStateStore target) {
+        overwriteValues(target, 0, KEY_COUNT);
+    }
+
+    private void overwriteValues(LsmStateStore target, int firstIndex, int keyCount) {
         Segment segment = new Segment();
         String value = String.valueOf(++epoch % 10).repeat(VALUE_BYTES);
-        for (int index = 0; index < KEY_COUNT; index++) {
+        for (int index = firstIndex; index < firstIndex + keyCount; index++) {
             segment.put("key-" + index, value);
             expectedValues.put("key-" + index, value);
         }
