@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The sessions of a key do not touch, and each spans at least the gap. So a record touches at most two.
- *   <li>A session with records that it has not emitted contains a firing timer. That timer moves itself to the
- *       session's end, so further records can share one at a multiple of the gap.
+ *   <li>A session with records that it has not emitted has a firing timer at its end. A timer that an earlier
+ *       release set may lie before the end, and moves itself there.
  *   <li>A record that touches a closed session is late, so emitted sessions never overlap, except as updates. A closed
  *       session is kept for one gap. After that, the window of each record that would touch it has closed too, and
  *       such a record may not extend a session towards earlier times.
@@ -156,13 +156,20 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
             if (firingTimeMillis <= watermark) {
                 setCleanupTimer(merged.window(), context);
                 fireWindows(key, List.of(merged), context);
-            } else if (touched.isEmpty() || touched.get(0).window().getMaxTimeMillis() <= watermark) {
-                context.setTimer(firingTimeMillis);
             } else {
-                // The session has no timer if it fired before a command lowered the watermark.
-                long alignedTimeMillis = firingTimeMillis - Math.floorMod(firingTimeMillis, gapMillis);
-                context.setTimer(alignedTimeMillis > watermark ? alignedTimeMillis : firingTimeMillis);
+                moveFiringTimer(firingTimeMillis, context);
             }
+        }
+
+        /** Always sets the timer: a session has none if it fired before a command lowered the watermark. */
+        private void moveFiringTimer(long firingTimeMillis, KeyContext<O> context) {
+            for (Session<S> session : touched) {
+                long oldTimeMillis = getFiringTime(session.window());
+                if (oldTimeMillis != firingTimeMillis) {
+                    context.deleteTimer(oldTimeMillis);
+                }
+            }
+            context.setTimer(firingTimeMillis);
         }
 
         private boolean isLate(long watermark, KeyContext<O> context) {
