@@ -31,8 +31,8 @@ class PlantedBugTest {
                         "P2",
                         new Mutation(
                                 "storage.replica.SegmentStager",
-                                "job.getLog().runWhenDurable(",
-                                "context.runOnMainLoop(")),
+                                "job.getLog().runWhenDurable(() -> sendResponse(",
+                                "context.runOnMainLoop(() -> sendResponse(")),
                 createCase(
                         "skip fencing the streams of removed workers",
                         "P3",
