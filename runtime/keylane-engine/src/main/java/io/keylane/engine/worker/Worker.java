@@ -244,7 +244,10 @@ public final class Worker implements MessageHandler {
             endAttempt();
         }
         historyId = directive.historyId();
-        jobInstanceId = directive.jobInstanceId();
+        // A delayed directive may precede the job. A running attempt keeps the instance of its assignment.
+        if (attempt == null || directive.attempt() > highestKnownAttempt) {
+            jobInstanceId = directive.jobInstanceId();
+        }
         if (directive.attempt() > highestKnownAttempt) {
             highestKnownAttempt = directive.attempt();
             earlyFrames.removeIf(frame -> frame.sender().attempt() < highestKnownAttempt);

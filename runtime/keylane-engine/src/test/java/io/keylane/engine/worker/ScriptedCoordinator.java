@@ -19,6 +19,7 @@ final class ScriptedCoordinator implements MessageHandler {
     long triggeredEpoch;
     CheckpointId completed = CheckpointId.INITIAL;
     boolean isStopping;
+    long historyId;
 
     private final SimulatedNode node;
     private SourcePosition position;
@@ -101,7 +102,7 @@ final class ScriptedCoordinator implements MessageHandler {
                                 triggeredEpoch,
                                 completed,
                                 isStopping,
-                                0,
+                                historyId,
                                 assignment.jobInstanceId()));
                 sendMessage(senderName, assignment);
             }

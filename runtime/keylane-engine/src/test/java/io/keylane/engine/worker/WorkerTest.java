@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs two workers with real tasks against a scripted coordinator and fake storage. */
 class WorkerTest {
@@ -191,6 +192,29 @@ class WorkerTest {
         coordinator.isStopping = false;
         cluster.runFor(SETTLE_TIME);
         assertThat(job.readRecordCount).isEqualTo(20);
+    }
+
+    /** The assignment has no term, so the worker cannot always tell that the directive is older. */
+    @ParameterizedTest(name = "isNewestDirective={0}")
+    @ValueSource(booleans = {false, true})
+    void followsFirstHistoryAfterDelayedDirectiveWithoutJob(boolean isNewestDirective) {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        if (isNewestDirective) {
+            workers.get(0).handleMessage("coordinator", coordinator.assignment);
+        } else {
+            cluster.runFor(SETTLE_TIME);
+        }
+
+        workers.get(0)
+                .handleMessage(
+                        "coordinator",
+                        new ControlMessage.WorkerDirective(0, 0, 0, 0, CheckpointId.INITIAL, false, 0, ""));
+        coordinator.historyId = 7;
+        coordinator.triggeredEpoch = 1;
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(getReport(0).triggeredEpoch()).isEqualTo(1);
     }
 
     @Test
