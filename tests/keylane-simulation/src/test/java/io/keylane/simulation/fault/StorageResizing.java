@@ -1,7 +1,9 @@
 package io.keylane.simulation.fault;
 
 import io.keylane.coordinator.state.ClusterState;
+import io.keylane.coordinator.state.ImportNames;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.simulation.cluster.CheckedJob;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
@@ -19,6 +21,12 @@ final class StorageResizing {
         this.cluster = cluster;
         cluster.getLog().addCommitObserver(command -> retireIfEmpty());
         cluster.getLog().addCommitObserver(command -> addNodeForNewJob());
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (message instanceof EditRequest request && isImportBlocked(request)) {
+                cluster.getSimulation().schedule(0, () -> addNodeForImport(request));
+            }
+            return message;
+        });
     }
 
     void addNode() {
@@ -58,12 +66,29 @@ final class StorageResizing {
 
     /** A new job needs three nodes that accept shards. A node loss during a decommissioning can leave only two. */
     private void addNodeForNewJob() {
-        var membership = cluster.getLog().getCommittedState().getStorageMembership();
-        if (cluster.getJobs().stream().anyMatch(job -> job.getChecker().findJob() == null)
-                && cluster.getStorageNodes().size() == Placement.REPLICA_COUNT
-                && cluster.getStorageNodes().stream().anyMatch(host -> membership.isDecommissioned(host.getName()))) {
+        if (cluster.getJobs().stream().anyMatch(job -> job.getChecker().findJob() == null) && lacksNodeForNewJob()) {
             addNode();
         }
+    }
+
+    private void addNodeForImport(EditRequest request) {
+        if (isImportBlocked(request)) {
+            addNode();
+        }
+    }
+
+    /** An import also creates a job. */
+    private boolean isImportBlocked(EditRequest request) {
+        return request.importPlan() != null
+                && request.attempt() == 0
+                && cluster.getLog().getCommittedState().findJob(ImportNames.toImportName(request.jobName())) == null
+                && lacksNodeForNewJob();
+    }
+
+    private boolean lacksNodeForNewJob() {
+        var membership = cluster.getLog().getCommittedState().getStorageMembership();
+        return cluster.getStorageNodes().size() == Placement.REPLICA_COUNT
+                && cluster.getStorageNodes().stream().anyMatch(host -> membership.isDecommissioned(host.getName()));
     }
 
     private static boolean holdsReplica(StorageHost host, Placement placement) {
