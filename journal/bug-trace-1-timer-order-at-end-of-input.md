@@ -11,4 +11,7 @@ The lookahead usually holds the cursor behind such a record, but not before the 
 
 **Test.** `ProcessingTimerTest.firesInTimeOrderIfInputEndsBeforeSlowReadSetsTimer`, for a record, an event-time timer and a chained operator.
 
+Timers that renew themselves cannot postpone that drain: a timer that sees the final watermark sets no processing-time timer.
+`ProcessingTimerTest.finishesBoundedInputWhileSlowTimersAreAlwaysDue` checks that, and passed without a further change.
+
 **Cost.** The early timers of a task wait for its slowest unfinished key. Not measured.

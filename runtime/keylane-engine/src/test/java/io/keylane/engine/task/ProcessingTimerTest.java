@@ -133,6 +133,41 @@ class ProcessingTimerTest {
         assertThat(scenario.outputs).containsExactly("flush", "cleanup");
     }
 
+    @ParameterizedTest(name = "usesEventTimer={0} isChained={1}")
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void finishesBoundedInputWhileSlowTimersAreAlwaysDue(boolean usesEventTimer, boolean isChained) {
+        var function = new LambdaFunction<String>(
+                List.of(UNCACHED),
+                (event, reader) -> context -> context.setProcessingTimer(context.getProcessingTime(), ""),
+                (timer, reader) -> {
+                    reader.read(UNCACHED);
+                    return context -> {
+                        context.emit("fired");
+                        if (usesEventTimer && timer.domain() == TimeDomain.PROCESSING_TIME) {
+                            context.setTimer(context.getWatermark());
+                        } else {
+                            context.setProcessingTimer(context.getProcessingTime(), "");
+                        }
+                    };
+                });
+        long millisecond = 1_000_000;
+        scenario = new TaskScenario(
+                events -> TaskScenario.processByKey(isChained ? forwardEvents(events) : events, function),
+                TaskLimits.createDefault(1),
+                new TaskTiming(50 * millisecond, millisecond, millisecond, millisecond, 20 * millisecond, 3, 1000));
+        int keyCount = 20;
+        IntStream.range(0, keyCount).forEach(index -> scenario.sendEvent("key-" + index, 1000, ""));
+        scenario.runUntil(() -> scenario.outputs.size() > 10 * keyCount);
+        int firedCount = scenario.outputs.size();
+
+        scenario.input.endPartition(0);
+        scenario.runUntil(() -> IntStream.range(0, 4)
+                .allMatch(shard -> scenario.cluster.getWatermark(shard) == Timer.END_OF_INPUT_MILLIS));
+
+        assertThat(scenario.outputs).hasSizeLessThan(firedCount + 10 * keyCount);
+        assertThat(scenario.readStoredEntries()).isEmpty();
+    }
+
     @Test
     void setsNoTimerAfterRecoveryAtEndOfBoundedInput() {
         // The slow exchange reports the end of the input only after the restored timers have started to fire.
@@ -163,6 +198,23 @@ class ProcessingTimerTest {
     private static DataStream<Event> delayUntilEnd(DataStream<Event> events) {
         return events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
                 .process("delay", new DelayFunction());
+    }
+
+    private static DataStream<Event> forwardEvents(DataStream<Event> events) {
+        return events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
+                .process("forward", new ForwardFunction());
+    }
+
+    private static final class ForwardFunction implements KeyedFunction<String, Event, Event> {
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<Event> processRecord(String key, Event event, StateReader reader) {
+            return context -> context.emit(event);
+        }
     }
 
     /** Emits each event from a processing-time timer that only the end of the input fires. */
