@@ -6,6 +6,11 @@
 
 **Cause.** The backup on the storage nodes has the job's record, with its last checkpoint, but not its `CheckpointHistory`.
 
-**Fix.** None was attempted. Each commit writes the whole backup, and the list has up to 4,096 outcomes with 500,000 offsets. So it needs an incremental backup in a new format.
+**Fix.** None was attempted. A backup is the job's record, replaced every 256 revisions, and the commands since then. Two options were examined in the code, and not measured:
+
+- Replaying those commands recovers between none and 255 outcomes, so the list would still lose reported checkpoints.
+- The whole list has up to 4,096 outcomes with 500,000 offsets. In the record, it would be sent and synced with each replacement, which a checkpoint waits for. It would also change the stored layout of `RestoreJob`, in the Raft log and the backup.
+
+A complete fix needs a separate backup of the outcomes that no commit waits for, in a new format.
 
 **Test.** `CoordinatorLossScenarioTest.failsToListEarlierCheckpointsAfterLossOfLog` is the expected failure.
