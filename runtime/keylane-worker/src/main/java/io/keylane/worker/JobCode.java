@@ -19,12 +19,10 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.TreeMap;
@@ -97,9 +95,14 @@ public final class JobCode {
                 jobEntry, home == null ? List.of() : selectReachableEntries(jobEntry, classPath, Path.of(home)));
     }
 
-    /** Like {@link #selectEntries}, but also follows the {@code Class-Path} of each manifest, as the JVM does. */
+    /**
+     * Like {@link #selectEntries}, but includes {@code jobEntry} and the {@code Class-Path} of each manifest, in the JVM's
+     * search order. That order is the same on each machine, because the launcher expands wildcards in the order of names.
+     */
     static List<Path> selectReachableEntries(Path jobEntry, List<Path> classPath, Path homeDirectory) {
-        var pendingEntries = new ArrayDeque<>(sortSiblings(selectEntries(classPath, homeDirectory)));
+        List<Path> selectedEntries = selectEntries(classPath, homeDirectory);
+        var pendingEntries = new ArrayDeque<>(classPath);
+        pendingEntries.removeIf(entry -> !selectedEntries.contains(entry) && !isSameEntry(entry, jobEntry));
         pendingEntries.add(jobEntry);
         Set<Path> entries = new LinkedHashSet<>();
         while (!pendingEntries.isEmpty()) {
@@ -107,7 +110,11 @@ public final class JobCode {
             try {
                 Path realEntry = entry.toRealPath();
                 if (entries.add(realEntry)) {
-                    pendingEntries.addAll(selectEntries(readManifestClassPath(realEntry), homeDirectory.toRealPath()));
+                    List<Path> manifestEntries =
+                            selectEntries(readManifestClassPath(realEntry), homeDirectory.toRealPath());
+                    for (int index = manifestEntries.size() - 1; index >= 0; index--) {
+                        pendingEntries.addFirst(manifestEntries.get(index));
+                    }
                 }
             } catch (IOException exception) {
                 throw describeFailure(entry, exception);
@@ -116,20 +123,12 @@ public final class JobCode {
         return List.copyOf(entries);
     }
 
-    /** Sorts adjacent entries of one directory by name, since the order of a wildcard differs between machines. */
-    private static List<Path> sortSiblings(List<Path> classPath) {
-        List<Path> entries = new ArrayList<>(classPath);
-        int startIndex = 0;
-        for (int index = 1; index <= entries.size(); index++) {
-            if (index == entries.size()
-                    || !Objects.equals(
-                            entries.get(index).getParent(),
-                            entries.get(startIndex).getParent())) {
-                Collections.sort(entries.subList(startIndex, index));
-                startIndex = index;
-            }
+    private static boolean isSameEntry(Path entry, Path otherEntry) {
+        try {
+            return Files.exists(entry) && Files.isSameFile(entry, otherEntry);
+        } catch (IOException exception) {
+            throw describeFailure(entry, exception);
         }
-        return entries;
     }
 
     private static List<Path> readManifestClassPath(Path entry) throws IOException {
@@ -168,21 +167,24 @@ public final class JobCode {
                 .toList();
     }
 
-    /** The order of {@code otherEntries} counts only where it decides which of several different files is loaded. */
+    /** The order of {@code otherEntries} counts only among those that have different files of one name. */
     static String computeHash(Path jobEntry, List<Path> otherEntries) {
         String jobChecksums = readChecksums(jobEntry).toString();
         Set<String> checksums = new TreeSet<>(Set.of(jobChecksums));
-        Map<String, Long> loadedChecksums = new HashMap<>();
+        Map<String, List<Long>> checksumsByName = new HashMap<>();
         for (Path entry : otherEntries) {
             Map<String, Long> entryChecksums = readChecksums(entry);
             checksums.add(entryChecksums.toString());
-            entryChecksums.forEach((name, checksum) -> {
-                long loadedChecksum = loadedChecksums.computeIfAbsent(name, unused -> checksum);
-                if (loadedChecksum != checksum && !DESCRIPTOR.matcher(name).matches()) {
-                    checksums.add(name + "=" + loadedChecksum);
-                }
-            });
+            entryChecksums.forEach((name, checksum) -> checksumsByName
+                    .computeIfAbsent(name, unused -> new ArrayList<>(1))
+                    .add(checksum));
         }
+        checksumsByName.forEach((name, fileChecksums) -> {
+            List<Long> distinctChecksums = fileChecksums.stream().distinct().toList();
+            if (distinctChecksums.size() > 1 && !DESCRIPTOR.matcher(name).matches()) {
+                checksums.add(name + "=" + distinctChecksums);
+            }
+        });
         checksums.remove(Map.of().toString());
         return UUID.nameUUIDFromBytes((jobChecksums + checksums).getBytes(UTF_8))
                 .toString();

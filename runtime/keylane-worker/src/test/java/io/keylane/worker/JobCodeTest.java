@@ -2,7 +2,6 @@ package io.keylane.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,8 +114,13 @@ class JobCodeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"libs, reference.conf, true", "other, META-INF/LICENSE.txt, true", "other, Rule.class, false"})
-    void ignoresOrderOfWildcardAndOfLicenses(String secondDirectory, String fileName, boolean isSameVersion)
+    @CsvSource({
+        "libs, rule.txt, false",
+        "libs, module-info.class, true",
+        "other, META-INF/LICENSE.txt, true",
+        "other, Rule.class, false"
+    })
+    void coversOrderOfConflictingFilesExceptDescriptors(String secondDirectory, String fileName, boolean isSameVersion)
             throws IOException {
         assertThat(computeHashesOfBothOrders(secondDirectory, fileName)).hasSize(isSameVersion ? 1 : 2);
     }
@@ -132,13 +136,40 @@ class JobCodeTest {
                 .doesNotHaveDuplicates();
     }
 
-    /** Expected to fail: the process sees the same class path as from a wildcard, whose order differs between machines. */
-    @Test
-    void failsToCoverOrderOfLibrariesInOneDirectoryOfClassPath() throws IOException {
-        Set<String> hashes = computeHashesOfBothOrders("libs", "rule.txt");
+    /** A service loader reads all files of one name, in the order of the class path. */
+    @ParameterizedTest
+    @CsvSource({"3, 2", "2, 1"})
+    void coversOrderOfLaterFilesOnlyIfTheyDiffer(String thirdContent, int expectedHashCount) throws IOException {
+        Path job = writeJar("libs/job.jar", Map.of("META-INF/services/Rule", "1"));
+        Path second = writeJar("libs/second.jar", Map.of("META-INF/services/Rule", "2", "Second.class", "1"));
+        Path third = writeJar("libs/third.jar", Map.of("META-INF/services/Rule", thirdContent, "Third.class", "1"));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(hashes).hasSize(2));
+        assertThat(Stream.of(List.of(job, second, third), List.of(job, third, second))
+                        .map(classPath -> computeReachableHash(job, classPath))
+                        .distinct())
+                .hasSize(expectedHashCount);
+    }
+
+    @Test
+    void coversOrderOfManifestEntryAndLaterLibrary() throws IOException {
+        Path job = writeJar("job.jar", Map.of("META-INF/MANIFEST.MF", "Class-Path: library.jar\n"));
+        writeJar("library.jar", Map.of("rule.txt", "1"));
+        Path patch = writeJar("patches/patch.jar", Map.of("rule.txt", "2"));
+
+        assertThat(computeReachableHash(job, List.of(job, patch)))
+                .isNotEqualTo(computeReachableHash(job, List.of(patch, job)));
+    }
+
+    @Test
+    void coversOrderOfJobAndLibraryInJobsDirectory() throws IOException {
+        Path job = writeJar("jobs/job.jar", Map.of(JobCode.SERVICE_FILE, "Job", "rule.txt", "1"));
+        Path library = writeJar("jobs/library.jar", Map.of("rule.txt", "2"));
+        String hash = computeReachableHash(job, List.of(job, library));
+
+        Path renamedJob = Files.move(job, job.resolveSibling("renamed.jar"));
+
+        assertThat(computeReachableHash(renamedJob, List.of(library, renamedJob)))
+                .isNotEqualTo(hash);
     }
 
     private Set<String> computeHashesOfBothOrders(String secondDirectory, String fileName) throws IOException {
@@ -151,7 +182,11 @@ class JobCodeTest {
     }
 
     private String computeReachableHash(Path job) {
-        return JobCode.computeHash(job, JobCode.selectReachableEntries(job, List.of(job), home));
+        return computeReachableHash(job, List.of(job));
+    }
+
+    private String computeReachableHash(Path job, List<Path> classPath) {
+        return JobCode.computeHash(job, JobCode.selectReachableEntries(job, classPath, home));
     }
 
     private Path writeJar(String name, Map<String, String> files) throws IOException {

@@ -46,6 +46,17 @@ class JobsTest {
         assertThat(command.get(command.indexOf("-cp") + 1)).endsWith(newJar + File.pathSeparator + installedJar);
     }
 
+    /** The version of a job depends on the order of its jars, which the JVM leaves to the file system. */
+    @Test
+    void expandsWildcardInOrderOfNames() throws IOException {
+        Path directory = Files.createDirectory(home.resolve("libraries"));
+        for (String name : List.of("c.jar", "a.jar", "e.jar", "b.jar", "d.jar")) {
+            Files.createFile(directory.resolve(name));
+        }
+
+        assertThat(Jobs.resolveClassPath(List.of(directory + "/*"))).hasSize(5).isSorted();
+    }
+
     @Test
     void leavesClassesOfJobVisibleToItsConnectors() {
         assertLoadResult(List.of(), "version-1");
