@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.kafka.BacklogIndex.ScanRequest;
+import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordSpool;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class BacklogSpooler implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BacklogSpooler.class);
     private static final int FETCH_BYTES = 1 << 20;
+    private static final long WRITE_RETRY_INTERVAL_MILLIS = 2000;
 
     private record Reader(FetchQueue queue, Fetcher fetcher) {}
 
@@ -43,6 +45,7 @@ final class BacklogSpooler implements AutoCloseable {
     private @Nullable Reader reader;
     private boolean isActive;
     private boolean isFull;
+    private long retryMillis;
 
     /** {@code getOutputOffset} returns the first offset of a partition that the merge has not emitted. */
     BacklogSpooler(
@@ -83,7 +86,7 @@ final class BacklogSpooler implements AutoCloseable {
             return;
         }
         retention.requestLookup();
-        if (reader == null && !isFull) {
+        if (reader == null && (!isFull || BrokerClient.getMonotonicMillis() >= retryMillis)) {
             openReaderIfExpiring();
         }
         if (reader != null) {
@@ -91,11 +94,17 @@ final class BacklogSpooler implements AutoCloseable {
         }
     }
 
+    /** Returns whether the last write to the spool has failed. */
+    boolean isFull() {
+        return isFull;
+    }
+
     @Override
     public void close() {
         closeReader();
         spool.clearRecords();
         isActive = false;
+        isFull = false;
     }
 
     private boolean hasPassedOffsets(IntToLongFunction getEndOffset) {
@@ -134,6 +143,7 @@ final class BacklogSpooler implements AutoCloseable {
                     FetchedRecords records = open.queue.pollRecords(partitionQueue, open.fetcher::wakeUp);
                     if (records != null) {
                         spool.addRecords(records);
+                        isFull = false;
                         nextOffsets[partition] = records.getNextOffset();
                         observeTimestamp(partition, records.getMaxTimestamp());
                     }
@@ -143,17 +153,20 @@ final class BacklogSpooler implements AutoCloseable {
                 partitionQueue.setFetchLimitBytes(needsFetch ? FETCH_BYTES : 0);
             }
         } catch (IOException exception) {
-            LOGGER.warn(
-                    "Cannot copy further expiring records of topic '{}' to java.io.tmpdir. The job stops if retention removes one before"
-                            + " the merge reads it: {}",
-                    topic.name(),
-                    exception.toString());
+            if (!isFull) {
+                LOGGER.warn(
+                        "Cannot copy further expiring records of topic '{}' to java.io.tmpdir. The job stops if retention removes one before"
+                                + " the merge reads it: {}",
+                        topic.name(),
+                        exception.toString());
+            }
             isFull = true;
+            retryMillis = BrokerClient.getMonotonicMillis() + WRITE_RETRY_INTERVAL_MILLIS;
+            closeReader();
+            return;
         }
         if (failure != null) {
             LOGGER.debug("The spool of topic '{}' continues at the log start offsets", topic.name(), failure);
-        }
-        if (isFull || failure != null) {
             closeReader();
         } else if (hasResumedFetch) {
             open.fetcher.wakeUp();

@@ -83,12 +83,29 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
             long switchTimeoutMillis,
             long bufferBytes,
             Runnable wakeUp) {
+        this(
+                topic,
+                partitions,
+                alignment,
+                switchTimeoutMillis,
+                bufferBytes,
+                Path.of(System.getProperty("java.io.tmpdir")),
+                wakeUp);
+    }
+
+    MergingReader(
+            Fetcher.Topic topic,
+            List<PartitionOffset> partitions,
+            ReaderAlignment alignment,
+            long switchTimeoutMillis,
+            long bufferBytes,
+            Path temporaryDirectory,
+            Runnable wakeUp) {
         this.topic = topic;
         this.bufferBytes = bufferBytes;
         maxBufferBytes = bufferBytes;
         this.alignment = alignment;
         this.wakeUp = wakeUp;
-        Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
         spool = new RecordSpool(temporaryDirectory);
         queue = new FetchQueue(partitions, alignment, spool, wakeUp);
         if (partitions.size() != queue.getReadPartitionCount()) {
@@ -211,6 +228,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
 
     long getSpooledOffset(int partition) {
         return spool.getEndOffset(partition);
+    }
+
+    boolean isSpoolFull() {
+        return spooler.isFull();
     }
 
     long getBufferBytes() {

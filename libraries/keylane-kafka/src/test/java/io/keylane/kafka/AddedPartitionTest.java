@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -29,6 +32,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,7 +42,11 @@ class AddedPartitionTest extends BrokerFixture {
     private static final int BACKLOG_RECORD_COUNT = 1000;
     private static final long START_MILLIS = 1_700_000_000_000L;
 
+    @TempDir
+    Path temporaryDirectory;
+
     private int roundCount;
+    private MergingReader mergingReader;
 
     @BeforeEach
     void produceAroundAddition() throws Exception {
@@ -373,7 +381,7 @@ class AddedPartitionTest extends BrokerFixture {
 
     @Test
     void readsRecordsThatBeginToExpireAfterScan() throws Exception {
-        try (TestReader reader = openReaderAndExpireScannedBacklog()) {
+        try (TestReader reader = openReaderAndExpireScannedBacklog(temporaryDirectory)) {
             reader.pollUntil(() -> reader.records.size() == BACKLOG_RECORD_COUNT + 1);
 
             assertThat(reader.nextOffset).isEqualTo(BACKLOG_RECORD_COUNT);
@@ -384,7 +392,7 @@ class AddedPartitionTest extends BrokerFixture {
     @Test
     void readsSpooledRecordsInNextAttempt() throws Exception {
         List<PartitionOffset> checkpoint;
-        try (TestReader reader = openReaderAndExpireScannedBacklog()) {
+        try (TestReader reader = openReaderAndExpireScannedBacklog(temporaryDirectory)) {
             checkpoint = new ArrayList<>(source.discoverPartitions());
             checkpoint.set(0, reader.getCheckpoint().get(0));
         }
@@ -397,8 +405,53 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
-    /** The quiet partition's record requests the only scan. The retention is lowered after it, and the backlog is then deleted. */
-    private TestReader openReaderAndExpireScannedBacklog() throws Exception {
+    @Test
+    void resumesSpoolingOnceDirectoryIsWritable() throws Exception {
+        Path spoolDirectory = temporaryDirectory.resolve("spool");
+        try (TestReader reader = openReaderOfExpiringBacklog(spoolDirectory)) {
+            pollWithoutOutputUntil(reader, mergingReader::isSpoolFull);
+            Files.createDirectory(spoolDirectory);
+
+            pollWithoutOutputUntil(reader, () -> mergingReader.getSpooledOffset(0) == BACKLOG_RECORD_COUNT);
+            broker.deleteRecords(new TopicPartition(topic, 0), BACKLOG_RECORD_COUNT);
+            reader.pollUntil(() -> reader.records.size() == BACKLOG_RECORD_COUNT + 1);
+
+            assertThat(reader.records)
+                    .filteredOn(record -> record.partition() == 0)
+                    .map(record -> record.offset())
+                    .isEqualTo(LongStream.range(0, BACKLOG_RECORD_COUNT).boxed().toList());
+        }
+    }
+
+    /** Expected to fail: the spool has no other location. A missing directory fails each write, as a full one does. */
+    @Test
+    void readsExpiredRecordsWithoutSpaceInTemporaryDirectory() throws Exception {
+        try (TestReader reader = openReaderAndExpireScannedBacklog(temporaryDirectory.resolve("missing"))) {
+            assertThatExceptionOfType(AssertionError.class)
+                    .isThrownBy(() -> assertThatCode(
+                                    () -> reader.pollUntil(() -> reader.records.size() == BACKLOG_RECORD_COUNT + 1))
+                            .doesNotThrowAnyException())
+                    .withMessageContaining("no longer has the next offsets");
+        }
+    }
+
+    private TestReader openReaderAndExpireScannedBacklog(Path spoolDirectory) throws Exception {
+        TestReader reader = openReaderOfExpiringBacklog(spoolDirectory);
+        pollWithoutOutputUntil(
+                reader, () -> mergingReader.getSpooledOffset(0) >= BACKLOG_RECORD_COUNT || mergingReader.isSpoolFull());
+        broker.deleteRecords(new TopicPartition(topic, 0), BACKLOG_RECORD_COUNT);
+        return reader;
+    }
+
+    private void pollWithoutOutputUntil(TestReader reader, BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            mergingReader.pollRecords(reader, 0);
+            Thread.sleep(10);
+        }
+    }
+
+    /** The quiet partition's record requests the only scan. The retention is lowered after it. */
+    private TestReader openReaderOfExpiringBacklog(Path spoolDirectory) throws Exception {
         topic += "-expiring";
         broker.createTopic(new NewTopic(topic, 32, (short) 1).configs(Map.of("retention.ms", "-1")));
         source = KafkaSource.builder(cluster, topic).build();
@@ -413,20 +466,14 @@ class AddedPartitionTest extends BrokerFixture {
         broker.produceRecords(records);
         var identifiedTopic =
                 new Fetcher.Topic(cluster.getProperties(), topic, starts.get(0).identity());
-        var merging = new AtomicReference<MergingReader>();
         var reader = new TestReader(starts, wakeUp -> {
-            merging.set(new MergingReader(
-                    identifiedTopic, starts, new ManualAlignment(List.of(2, 32)), 0, 256 << 10, wakeUp));
-            return merging.get();
+            mergingReader = new MergingReader(
+                    identifiedTopic, starts, new ManualAlignment(List.of(2, 32)), 0, 256 << 10, spoolDirectory, wakeUp);
+            return mergingReader;
         });
         reader.pollUntil(() -> reader.records.size() >= 10);
         broker.changeConfig(
                 new ConfigResource(ConfigResource.Type.TOPIC, topic), "retention.ms", Long.toString(retentionMillis));
-        while (merging.get().getSpooledOffset(0) < BACKLOG_RECORD_COUNT) {
-            merging.get().pollRecords(reader, 0);
-            Thread.sleep(10);
-        }
-        broker.deleteRecords(new TopicPartition(topic, 0), BACKLOG_RECORD_COUNT);
         return reader;
     }
 

@@ -34,9 +34,12 @@ public final class RecordSpool {
     /** Bounds the heap of {@code chunksByPartition}. */
     private static final int MAX_CHUNK_COUNT = 1 << 16;
 
+    /** Each chunk reserves this range of the sparse file, so that small responses share one. Unwritten bytes take no space. */
+    private static final int MIN_CHUNK_CAPACITY_BYTES = 1 << 20;
+
     private static final AtomicLong PROCESS_BYTES = new AtomicLong();
 
-    /** The batches of one response. */
+    /** The batches of consecutive responses of one partition. */
     private record Chunk(long nextOffset, int lastLeaderEpoch, long filePosition, int byteCount) {}
 
     private record SpoolFile(FileStore store, FileChannel channel) {}
@@ -48,6 +51,7 @@ public final class RecordSpool {
 
     private @Nullable SpoolFile file;
     private long fileBytes;
+    private long nextChunkPosition;
     private int chunkCount;
 
     public RecordSpool(Path directory) {
@@ -74,18 +78,30 @@ public final class RecordSpool {
         long minFreeBytes = MIN_FREE_BYTES_PER_SPOOLED_BYTE * (PROCESS_BYTES.get() + buffer.limit());
         if (freeBytes < minFreeBytes) {
             throw new IOException("%s has %d free bytes, expected %d".formatted(directory, freeBytes, minFreeBytes));
-        } else if (chunkCount == MAX_CHUNK_COUNT) {
-            throw new IOException("The spool in %s has its maximum of %d responses".formatted(directory, chunkCount));
         }
+        int partition = records.getPartition().partition();
+        Map.Entry<Long, Chunk> extended = findExtensibleChunk(partition, records.getStartOffset(), buffer.limit());
+        if (extended == null && chunkCount == MAX_CHUNK_COUNT) {
+            throw new IOException("The spool in %s has its maximum of %d chunks".formatted(directory, chunkCount));
+        }
+        long filePosition = extended == null ? nextChunkPosition : extended.getValue().filePosition;
+        int formerByteCount = extended == null ? 0 : extended.getValue().byteCount;
         while (buffer.hasRemaining()) {
-            file.channel.write(buffer, fileBytes + buffer.position());
+            file.channel.write(buffer, filePosition + formerByteCount + buffer.position());
         }
         chunksByPartition
-                .computeIfAbsent(records.getPartition().partition(), unused -> new TreeMap<>())
+                .computeIfAbsent(partition, unused -> new TreeMap<>())
                 .put(
-                        records.getStartOffset(),
-                        new Chunk(records.getNextOffset(), records.getLastLeaderEpoch(), fileBytes, buffer.limit()));
-        chunkCount++;
+                        extended == null ? records.getStartOffset() : extended.getKey(),
+                        new Chunk(
+                                records.getNextOffset(),
+                                records.getLastLeaderEpoch(),
+                                filePosition,
+                                formerByteCount + buffer.limit()));
+        if (extended == null) {
+            chunkCount++;
+            nextChunkPosition += Math.max(MIN_CHUNK_CAPACITY_BYTES, buffer.limit());
+        }
         fileBytes += buffer.limit();
         PROCESS_BYTES.addAndGet(buffer.limit());
     }
@@ -102,6 +118,7 @@ public final class RecordSpool {
         chunkCount = 0;
         PROCESS_BYTES.addAndGet(-fileBytes);
         fileBytes = 0;
+        nextChunkPosition = 0;
         SpoolFile formerFile = file;
         file = null;
         if (formerFile != null) {
@@ -138,6 +155,17 @@ public final class RecordSpool {
             }
         }
         return new FetchedRecords(partition, offset, batches, chunk.nextOffset, chunk.lastLeaderEpoch);
+    }
+
+    /** Returns the last chunk of {@code partition} if it ends at {@code startOffset} and has space for {@code byteCount}. */
+    private Map.@Nullable Entry<Long, Chunk> findExtensibleChunk(int partition, long startOffset, int byteCount) {
+        NavigableMap<Long, Chunk> chunks = chunksByPartition.get(partition);
+        Map.Entry<Long, Chunk> last = chunks == null ? null : chunks.lastEntry();
+        return last != null
+                        && last.getValue().nextOffset == startOffset
+                        && byteCount <= MIN_CHUNK_CAPACITY_BYTES - last.getValue().byteCount
+                ? last
+                : null;
     }
 
     private @Nullable Chunk findChunk(TopicPartition partition, long offset) {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -41,6 +44,35 @@ class RecordSpoolTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    /** Responses of two partitions alternate, as while a producer writes records with expiring timestamps. */
+    @Test
+    void readsEachOfManySmallResponses(@TempDir Path directory) throws IOException {
+        var spool = new RecordSpool(directory);
+        List<TopicPartition> partitions = List.of(PARTITION, new TopicPartition("input", 1));
+        int responseCount = 35_000;
+        for (int index = 0; index < responseCount; index++) {
+            for (TopicPartition partition : partitions) {
+                spool.addRecords(createResponse(partition, partition.partition() + 5L * index));
+            }
+        }
+
+        for (TopicPartition partition : partitions) {
+            List<Long> baseOffsets = new ArrayList<>();
+            for (long offset = partition.partition(); offset < spool.getEndOffset(partition.partition()); ) {
+                FetchedRecords records = Objects.requireNonNull(spool.readRecords(partition, offset, 100_000));
+                records.getBatches().forEach(batch -> baseOffsets.add(batch.baseOffset()));
+                offset = records.getNextOffset();
+            }
+            assertThat(baseOffsets)
+                    .isEqualTo(LongStream.range(0, responseCount)
+                            .map(index -> partition.partition() + 5 * index)
+                            .flatMap(startOffset -> LongStream.of(startOffset, startOffset + 2))
+                            .boxed()
+                            .toList());
+        }
+        spool.clearRecords();
+    }
+
     @Test
     void hasNoOffsetThatItCouldNotWrite(@TempDir Path directory) {
         var spool = new RecordSpool(directory.resolve("missing"));
@@ -57,8 +89,12 @@ class RecordSpoolTest {
         assertThat(records.getLastLeaderEpoch()).isEqualTo(LEADER_EPOCH);
     }
 
-    /** Returns two batches of two records, and a marker. */
     private static FetchedRecords createResponse(long startOffset) {
+        return createResponse(PARTITION, startOffset);
+    }
+
+    /** Returns two batches of two records, and a marker. */
+    private static FetchedRecords createResponse(TopicPartition partition, long startOffset) {
         ByteBuffer log = ByteBuffer.allocate(4096);
         var record = new SimpleRecord(1000, new byte[1]);
         for (long offset = startOffset; offset < startOffset + 4; offset += 2) {
@@ -74,7 +110,7 @@ class RecordSpoolTest {
                 (short) 0,
                 new EndTransactionMarker(ControlRecordType.COMMIT, 0));
         return new FetchedRecords(
-                PARTITION,
+                partition,
                 startOffset,
                 new FetchResponseData.PartitionData().setRecords(MemoryRecords.readableRecords(log.flip())));
     }
