@@ -12,6 +12,6 @@
 
 **Remaining.** If the shared topics are still empty, the restore succeeds and cannot block the original job, which is then just a second writer of them.
 
-**Tests.** `OutputSuccessionTest.findsOutputWithoutProgressIfOriginalMayHaveRun`, and `RecreatedOutputTest.endsTakeoverIfTopicIsRecreatedDuringItsLookup` for Kafka's answer.
+**Tests.** `OutputSuccessionTest.findsOutputWithoutProgressIfOriginalMayHaveRun`, `ImportGuardTest.refusesRestoreIntoOutputWithoutProgressOfOriginal`, and `RecreatedOutputTest.endsTakeoverIfTopicIsRecreatedDuringItsLookup` for Kafka's answer.
 
 **Cost.** A shadow job with its own progress topic, or a job that had no sink, needs `--repeat-output` if its topics have records.

@@ -12,6 +12,7 @@ import io.keylane.protocol.SourcePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,10 @@ public interface OutputGuard {
     }
 
     /** Refuses to replace a job that has processed input beyond {@code positions}. */
-    static OutputGuard forbidRewind(ClusterClient client, JobGraph graph, List<SourcePosition> positions) {
+    static OutputGuard forbidRewind(
+            Supplier<OutputResponse> jobSupplier, JobGraph graph, List<SourcePosition> positions) {
         return (instanceId, isFinal) -> {
-            String rewind = findRewind(client.describeOutput(), graph, positions);
+            String rewind = findRewind(jobSupplier.get(), graph, positions);
             if (rewind != null && graph.getDestination() != null) {
                 throw createRefusal(rewind);
             }
@@ -80,6 +82,15 @@ public interface OutputGuard {
             JobGraph graph,
             List<SourcePosition> positions,
             Function<Destination, OutputSuccession> successionFactory) {
+        return continueOutput(client::describeOutput, graph, positions, successionFactory);
+    }
+
+    /** {@code jobSupplier} describes the cluster's current job. */
+    static OutputGuard continueOutput(
+            Supplier<OutputResponse> jobSupplier,
+            JobGraph graph,
+            List<SourcePosition> positions,
+            Function<Destination, OutputSuccession> successionFactory) {
         Destination destination = graph.getDestination();
         if (destination == null) {
             return NONE;
@@ -87,11 +98,11 @@ public interface OutputGuard {
         for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
             write.sink().open();
         }
-        OutputGuard rewindGuard = forbidRewind(client, graph, positions);
+        OutputGuard rewindGuard = forbidRewind(jobSupplier, graph, positions);
         var succession = successionFactory.apply(destination);
         return (instanceId, isFinal) -> {
             rewindGuard.checkOutput(instanceId, isFinal);
-            OutputResponse job = client.describeOutput();
+            OutputResponse job = jobSupplier.get();
             OutputSuccession current = succession
                     .withDiscardedIds(job.discardedInstanceIds())
                     .withJobOutput(job.isLogLost() ? "" : job.instanceId(), job.lastOutputEpoch(), job.checkpoint());

@@ -248,6 +248,25 @@ class ImportGuardTest {
         assertThat(findRestoreConflict(40, 4, false, 3)).contains("already continued");
     }
 
+    @ParameterizedTest(name = "isFinal={0}")
+    @ValueSource(booleans = {false, true})
+    void refusesRestoreIntoOutputWithoutProgressOfOriginal(boolean isFinal) {
+        OutputGuard guard = OutputGuard.continueOutput(
+                () -> OutputResponse.NO_JOB,
+                graph,
+                List.of(),
+                destination -> new OutputSuccession(destination, "original", new CheckpointId(1, 40), 1));
+        job.hasUntrackedOutput = true;
+
+        assertThat(catchThrowable(() -> guard.checkOutput(IMPORTED_ID, isFinal)))
+                .hasMessageContainingAll("no progress of the savepoint's job", "--repeat-output");
+        assertThat(job.progress).as("markers of the refused restore").isEmpty();
+
+        job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
+        assertThat(catchThrowable(() -> guard.checkOutput(IMPORTED_ID, isFinal)))
+                .isNull();
+    }
+
     private String findRestoreConflict(long savepointEpoch, long successorId, boolean isFinal, long... discardedIds) {
         return new OutputSuccession(job, "original", new CheckpointId(1, savepointEpoch), 1)
                 .withDiscardedIds(LongStream.of(discardedIds)
@@ -288,6 +307,12 @@ class ImportGuardTest {
         byte[] uncommittedProgress;
         byte[] lastCertainProgress;
         boolean hasForeignOutput;
+        boolean hasUntrackedOutput;
+
+        @Override
+        public boolean mayHaveUntrackedOutput(String jobInstanceId) {
+            return hasUntrackedOutput;
+        }
 
         @Override
         public void acceptExistingOutput(String jobInstanceId) {
