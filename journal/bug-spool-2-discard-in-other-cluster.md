@@ -6,6 +6,10 @@
 
 **Cause.** Only the restoring cluster knows of the discard, and the markers stay in the destination.
 
-**Open.** No fix was tried, for lack of time. The old cluster cannot tell those markers from the ones of a running successor. The discard would have to withdraw them in the destination, with the job's classes, and be repeatable after its own failure. The job's error now advises a discard only within one cluster.
+**Open.** The old cluster cannot tell those markers from the ones of a running successor. The job's error advises a discard only within one cluster.
 
-**Test.** The expected failure `PublisherTest.continuesRetiredStreamsAfterDiscardInOtherCluster`. It has no step for the discard, which changes nothing that the old job reads.
+**Rejected**, from the code and without an implementation: the discard withdraws the markers, or records itself in the destination. A discard proves only that one cluster directory never ran the restore.
+A copy of that directory can finish it under the same instance id, and its markers are equal, so a withdrawal would let both jobs publish. A safe form needs a further step in the destination, which the successor's first attempt and
+the withdrawal contend for. It also needs the job's classes in `state discard-import`. The present behavior repeats and loses nothing.
+
+**Test.** The expected failure `FailedRestoreIT.resumesOriginalJobAfterDiscardInOtherCluster` runs the restore, the discard and the restart on two clusters. It replaces a unit test without a discard, which no fix could have changed.

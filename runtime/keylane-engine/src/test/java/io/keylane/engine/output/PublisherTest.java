@@ -1,7 +1,6 @@
 package io.keylane.engine.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
@@ -253,21 +252,6 @@ class PublisherTest {
         if (!expectedFailure.isEmpty()) {
             assertThat(failures.get(0).message()).contains(expectedFailure);
         }
-    }
-
-    /** Expected to fail: a discard leaves the markers, and only its own cluster's assignments name it. */
-    @Test
-    void continuesRetiredStreamsAfterDiscardInOtherCluster() {
-        startFirstAttempt();
-        var savepoint = new CheckpointId(1, 0);
-        new OutputSuccession(destination, "instance", savepoint, STREAM_COUNT)
-                .findRepeatedOutput(new UUID(0, 1).toString(), true);
-
-        Publisher successor = startSingleWorker(2, savepoint);
-
-        assertThat(failures.get(0).message()).contains("restored from a savepoint");
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(successor.isTakeoverComplete()).isTrue());
     }
 
     @Test
