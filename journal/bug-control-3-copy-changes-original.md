@@ -12,7 +12,7 @@ It cannot tell which of the two will stay in use. `--savepoint` rewrites it all 
 
 **First attempt.** The rewrite was kept and documented, because a copy may replace its original. But the original then lost a key without any error.
 
-**What remains.** A copy whose original has since been moved cannot be told from a directory that was restored from a backup, and rewrites the savepoints.
+**What remains.** A copy whose original has since been moved cannot be told from a directory that was restored from a backup, and rewrites the savepoints. `CopiedClusterTest` has the expected failure.
 
 **Tests.** `LocalClusterTest.sendsNoLatencyToPortOfDeadNode`, `listsOriginalOnlyForSavepointsFromBeforeCopy` and `listsNoOriginalIfFormerPathHasAnotherCluster`.
 

@@ -189,6 +189,58 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
+    /** Expected to fail: a second stop only adds the workers that must not resume the job, and has no backup position. */
+    @Test
+    void restoresSecondStopThatLogHasLost() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone);
+        int attempt = cluster.getJobRecord().attempt().number();
+        // A new leader starts no attempt before the storage nodes have reported.
+        Interceptor lostReports = (sender, receiver, message) -> message instanceof StorageReport ? null : message;
+        cluster.simulation.getNetwork().addInterceptor(lostReports);
+        cluster.changeLeader();
+        cluster.startWorker("worker-1", WORKER);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        var secondStop = cluster.getLeader().stopJob(null);
+        cluster.simulation.getNetwork().removeInterceptor(lostReports);
+        cluster.runUntil(secondStop::isDone);
+        appendRecords();
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(attempt);
+        assertThat(cluster.getOutputs()).hasSize(20);
+
+        cluster.loseCoordinatorEntries(1);
+        cluster.restartStorageAfterPowerLoss();
+        cluster.startCoordinators();
+        assertJobContinues();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() ->
+                        assertThat(cluster.getJobRecord().lifecycle().phase()).isEqualTo(Lifecycle.Phase.STOPPED));
+    }
+
+    /** Expected to fail: clients find the leader through its status, so that route does not wait for a backup. */
+    @Test
+    void reportsOnlyCheckpointWithBackupInStatusOfNewLeader() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor((sender, receiver, message) -> message instanceof BackupMessage ? null : message);
+        appendRecords();
+        long confirmedEpoch =
+                cluster.getLeader().getStatus(null).lastCheckpoint().epoch();
+
+        cluster.changeLeader();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getLeader().awaitBackups()).isNotDone();
+        long reportedEpoch =
+                cluster.getLeader().getStatus(null).lastCheckpoint().epoch();
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(reportedEpoch).isLessThanOrEqualTo(confirmedEpoch));
+    }
+
     /** Drops all backups for {@code idleTime} and the 2 s of further input. */
     private void loseCommitsWithoutBackup(Duration idleTime) {
         cluster.startWorker("worker-0", WORKER);

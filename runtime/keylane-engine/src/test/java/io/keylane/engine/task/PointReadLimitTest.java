@@ -3,11 +3,14 @@ package io.keylane.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.keylane.api.function.AsyncCall;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +18,11 @@ import org.junit.jupiter.api.Test;
 class PointReadLimitTest {
     private static final int HEAP_READ_COUNT = 8000;
 
+    private final CompletableFuture<String> response = new CompletableFuture<>();
+    private final AsyncCall<String, String> call =
+            new AsyncCall<>("call", request -> response, Duration.ofSeconds(10), 100);
+
+    private boolean hasCall;
     private int heldReadCount;
     private int peakReadCount;
 
@@ -34,6 +42,16 @@ class PointReadLimitTest {
                 .isThrownBy(() -> assertThat(peakReadCount).isLessThanOrEqualTo(HEAP_READ_COUNT));
     }
 
+    /** Expected to fail: the reads of a callback are not counted while it waits for an external call. */
+    @Test
+    void boundsReadsOfCallbacksThatAwaitCall() {
+        hasCall = true;
+        runRecords(1, HEAP_READ_COUNT / 4);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(peakReadCount).isLessThanOrEqualTo(HEAP_READ_COUNT));
+    }
+
     private void runRecords(int taskCount, int readCount) {
         TaskScenario scenario = new TaskScenario(createFunction(readCount));
         scenario.cluster.effectBudget = new EffectBudget(Long.MAX_VALUE, taskCount, 320L * HEAP_READ_COUNT);
@@ -41,6 +59,7 @@ class PointReadLimitTest {
         List<String> keys =
                 IntStream.range(0, 24).mapToObj(index -> "key-" + index).toList();
         keys.forEach(key -> scenario.sendEvent(key, 0, ""));
+        scenario.cluster.simulation.schedule(Duration.ofSeconds(1).toNanos(), () -> response.complete(""));
 
         scenario.commitInput();
 
@@ -53,6 +72,9 @@ class PointReadLimitTest {
             reader.read(map, -1);
             return context -> {
                 IntStream.range(0, readCount).forEach(index -> context.read(map, index));
+                if (hasCall) {
+                    context.callAsync(call, event.key());
+                }
                 heldReadCount += readCount;
                 peakReadCount = Math.max(peakReadCount, heldReadCount);
                 context.continueWith(lastContext -> {
