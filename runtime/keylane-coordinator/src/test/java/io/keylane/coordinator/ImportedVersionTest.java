@@ -6,11 +6,8 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.EditMessage.EditDirective;
-import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
-import io.keylane.protocol.runtime.Transport;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,23 +68,9 @@ final class ImportedVersionTest {
         return workers;
     }
 
-    /** Imports no entries, and returns the last directive. */
     private EditDirective runImport(List<StateSchema> commandSchemas) {
-        List<EditDirective> directives = new ArrayList<>();
-        Transport tool = cluster.simulation.startNode("tool").getTransport();
-        tool.setHandler((senderName, message) -> directives.add((EditDirective) message));
         var plan = new ImportPlan(
                 "instance", 16, List.of(), new StateCatalog(SECOND), true, null, Map.of(), 0, commandSchemas);
-        var request = new EditRequest("job", 1, plan, 0, 0, null, null, null);
-        cluster.runForMillis(2000);
-        for (int requestCount = 0; requestCount < 30; requestCount++) {
-            tool.sendMessage(cluster.log.getLeaderName(), request);
-            cluster.runForMillis(100);
-            var grant = directives.get(directives.size() - 1).grant();
-            if (grant != null) {
-                request = new EditRequest("job", 1, plan, grant.jobId(), grant.attempt(), null, new long[16], null);
-            }
-        }
-        return directives.get(directives.size() - 1);
+        return cluster.runImport(plan, new long[16]);
     }
 }

@@ -6,6 +6,10 @@ import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.testing.SimulatedLog;
+import io.keylane.protocol.message.EditMessage.EditDirective;
+import io.keylane.protocol.message.EditMessage.EditRequest;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.protocol.runtime.Transport;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.time.Duration;
@@ -64,9 +68,32 @@ final class ScriptedCluster {
 
     /** Replaces both workers. The new processes take longer to start than the disconnect hints take to arrive. */
     List<ScriptedWorker> startWorkers() {
-        WORKER_NAMES.forEach(this::crashNode);
+        crashWorkers();
         runForMillis(10);
         return WORKER_NAMES.stream().map(this::startWorker).toList();
+    }
+
+    void crashWorkers() {
+        WORKER_NAMES.forEach(this::crashNode);
+    }
+
+    /** Imports no entries, and returns the last directive. */
+    EditDirective runImport(ImportPlan plan, long[] keyGroupWatermarks) {
+        List<EditDirective> directives = new ArrayList<>();
+        Transport tool = simulation.startNode("tool").getTransport();
+        tool.setHandler((senderName, message) -> directives.add((EditDirective) message));
+        var request = new EditRequest("job", 1, plan, 0, 0, null, null, null);
+        runForMillis(2000);
+        for (int requestCount = 0; requestCount < 30; requestCount++) {
+            tool.sendMessage(log.getLeaderName(), request);
+            runForMillis(100);
+            var grant = directives.get(directives.size() - 1).grant();
+            if (grant != null) {
+                request =
+                        new EditRequest("job", 1, plan, grant.jobId(), grant.attempt(), null, keyGroupWatermarks, null);
+            }
+        }
+        return directives.get(directives.size() - 1);
     }
 
     void crashNode(String name) {

@@ -1,5 +1,6 @@
 package io.keylane.coordinator;
 
+import io.keylane.api.function.Timer;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -57,6 +58,7 @@ final class ScriptedWorker implements MessageHandler {
     boolean hasOutput = true;
     boolean acceptsPlacements = true;
     boolean needsCheckpoint;
+    boolean hasInputEnded;
     long maxWatermark = Long.MAX_VALUE;
     Failure failure;
     WorkerPhase phase = WorkerPhase.READY;
@@ -214,7 +216,7 @@ final class ScriptedWorker implements MessageHandler {
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {
-        long watermark = Math.min(epoch, maxWatermark);
+        long watermark = hasInputEnded ? Timer.END_OF_INPUT_MILLIS : Math.min(epoch, maxWatermark);
         int[] tasks = findTasks(assignment);
         List<SourcePosition> positions = assignment.partitions().stream()
                 .filter(partition -> Arrays.stream(tasks).anyMatch(task -> task == partition.task()))
@@ -226,7 +228,9 @@ final class ScriptedWorker implements MessageHandler {
                 epoch,
                 placementVersion,
                 positions,
-                Arrays.stream(tasks).mapToLong(task -> 1000 * watermark + task).toArray(),
+                Arrays.stream(tasks)
+                        .mapToLong(task -> hasInputEnded ? watermark : 1000 * watermark + task)
+                        .toArray(),
                 EpochSummary.EMPTY);
     }
 }

@@ -14,6 +14,7 @@ import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
@@ -343,11 +344,13 @@ final class JobController {
     }
 
     private @Nullable Change planCheckpoint(JobRecord job, CheckpointTracker checkpoints) {
-        if (isStopRequested() && checkpoints.isStopPublished(job)) {
+        boolean isPublished = isStopRequested() && checkpoints.isStopPublished(job);
+        if (isPublished || (stopRequests.hasRequest() && isFinishedWithLostWorker(job))) {
             HaltJob halt = scheduler.createHalt(job, checkpoints, Lifecycle.Phase.STOPPED, null);
-            return stopRequests.isOnlyForImport()
-                    ? new HaltJob(Lifecycle.STOPPED_FOR_IMPORT, halt.declined(), halt.streams())
-                    : halt;
+            return new HaltJob(
+                    stopRequests.isOnlyForImport() ? Lifecycle.STOPPED_FOR_IMPORT : halt.lifecycle(),
+                    halt.declined(),
+                    isPublished ? halt.streams() : job.recoveryPoint().streams());
         }
         CompleteCheckpoint completion = checkpoints.findCompletion(job, pins.hasRequest());
         if (completion != null) {
@@ -355,6 +358,14 @@ final class JobController {
         }
         List<CheckpointSummary> declined = checkpoints.declineTimedOut(job);
         return declined.isEmpty() ? null : new DeclineCheckpoints(declined);
+    }
+
+    /** Returns whether a stop cannot get a last checkpoint, and needs none because all output is published. */
+    private boolean isFinishedWithLostWorker(JobRecord job) {
+        RecoveryPoint point = job.recoveryPoint();
+        return point.isFinished()
+                && point.listPendingOutputEpochs(point.publishedEpoch()).isEmpty()
+                && (job.attempt().workers().isEmpty() || workers.findLostWorker(job.attempt()) != null);
     }
 
     private void triggerCheckpoint(JobRecord job) {

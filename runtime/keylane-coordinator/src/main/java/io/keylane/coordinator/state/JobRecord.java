@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.api.function.Timer;
 import io.keylane.coordinator.state.Change.ChangePlacement;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.Change.CreateJob;
@@ -16,6 +17,7 @@ import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.Takeover;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -201,6 +203,14 @@ public record JobRecord(
                 .toList());
     }
 
+    /** Unlike the final epoch, the watermarks also show the end of input after an import or before the last timer. */
+    private boolean hasInputAfterEnd(Attempt next) {
+        return next.partitions().stream()
+                        .anyMatch(partition -> !partition.position().hasEnded())
+                && Arrays.stream(recoveryPoint.keyGroupWatermarks())
+                        .anyMatch(watermark -> watermark == Timer.END_OF_INPUT_MILLIS);
+    }
+
     private JobRecord applyChange(Change change, long newRevision) {
         StateCatalog newCatalog = catalog;
         StateCatalog newStoredCatalog = storedCatalog;
@@ -230,7 +240,8 @@ public record JobRecord(
             // An added operator needs a watermark of its own, and so does the end of input that is added to a finished
             // job.
             if (!oldOperators.containsAll(newOperators)
-                    || newRecoveryPoint.finalEpoch() != recoveryPoint.finalEpoch()) {
+                    || newRecoveryPoint.finalEpoch() != recoveryPoint.finalEpoch()
+                    || (start.suspendsRemovedOperators() && hasInputAfterEnd(newAttempt))) {
                 newRecoveryPoint = newRecoveryPoint.withRestartedWatermarks(oldOperators);
             }
             newDecidedEpoch = getCompleted().epoch();

@@ -92,23 +92,26 @@ final class RunMonitor {
         checkFailure(status);
         if (StartupMonitor.hasFinishedAgain(status)) {
             System.out.println(
-                    firstStatus.jobState() == JobState.FINISHED
+                    firstStatus.jobState() == JobState.FINISHED && sumOffsets(firstStatus) == sumOffsets(status)
                             ? "Job %s had already finished, so nothing was processed. %s"
                                     .formatted(status.job(), describeFreshStart())
                             : "Job %s has finished, and all its output is published.".formatted(status.job()));
             printRecordCounts(status);
             return true;
         }
+        printProgress("%s, %,d input offsets committed %s"
+                .formatted(status.jobState(), sumOffsets(status), status.reason())
+                .strip());
+        return false;
+    }
+
+    private static long sumOffsets(StatusResponse status) {
         CheckpointSummary checkpoint = status.lastCheckpoint();
-        long offsetSum = checkpoint == null
+        return checkpoint == null
                 ? 0
                 : checkpoint.sourceOffsets().stream()
                         .mapToLong(CheckpointSummary.SourceOffset::offset)
                         .sum();
-        printProgress("%s, %,d input offsets committed %s"
-                .formatted(status.jobState(), offsetSum, status.reason())
-                .strip());
-        return false;
     }
 
     /** An exception in the job's own code would recur at each restart, so it ends the run. Others are retried. */
