@@ -101,8 +101,8 @@ final class LeadershipMonitor {
     /** Returns all coordinators, ordered by name. Requires that this one leads. */
     List<CoordinatorStatus> listCoordinators() {
         return Stream.concat(
-                        Stream.of(
-                                new CoordinatorStatus(environment.getEndpoint().name(), true, false, "", List.of())),
+                        Stream.of(new CoordinatorStatus(
+                                environment.getEndpoint().name(), true, false, log.describeFailure(), List.of())),
                         log.getPeerNames().stream().map(name -> followerHealth.describeFollower(name, tick)))
                 .sorted(Comparator.comparing(CoordinatorStatus::name))
                 .toList();

@@ -130,6 +130,20 @@ final class WorkerStatusTest {
                 .startsWith("Degraded: coordinator '%s' has a stalled disk".formatted(followerName));
     }
 
+    @Test
+    void namesLeaderWithFullDisk() {
+        String leaderName = cluster.log.getLeaderName();
+
+        cluster.log.setFailure(leaderName, "has a full disk");
+
+        assertThat(cluster.getStatus().diagnosis())
+                .startsWith("Degraded: coordinator '%s' has a full disk".formatted(leaderName));
+
+        cluster.log.setFailure(leaderName, "");
+
+        assertThat(listCauses()).doesNotContain(Finding.Cause.COORDINATOR_DOWN);
+    }
+
     private List<Finding.Cause> listCauses() {
         return cluster.getStatus().findings().stream().map(Finding::cause).toList();
     }

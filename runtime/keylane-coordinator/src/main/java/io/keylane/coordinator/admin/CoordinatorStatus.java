@@ -6,7 +6,7 @@ import java.util.List;
  * One coordinator, as the leader sees it.
  *
  * @param isUnknown whether a new leader has had neither a report nor a timeout; {@code isAlive} is then false
- * @param failure why it acknowledges no entry although it runs; otherwise empty
+ * @param failure why it cannot acknowledge entries or take part in an election although it runs; otherwise empty
  * @param unreachableNodes the workers and storage nodes that the leader reaches and this coordinator does not
  */
 public record CoordinatorStatus(

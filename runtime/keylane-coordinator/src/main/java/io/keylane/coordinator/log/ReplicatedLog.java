@@ -34,7 +34,7 @@ public interface ReplicatedLog {
     /** Proposes {@code command} without blocking. It may be lost, or committed after later proposals. */
     void proposeCommand(byte[] command);
 
-    /** Returns why this running coordinator can neither lead nor acknowledge entries, as in "has ..."; or an empty string. */
+    /** Returns why this running coordinator cannot acknowledge entries or take part in an election, as in "has ..."; or an empty string. */
     default String describeFailure() {
         return "";
     }

@@ -59,6 +59,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final RaftChannel channel;
     private final RestartGuard guard;
     private final DiskStallDetector diskStall;
+    private final DiskProbe diskProbe;
+    private final Path probeFile;
     private final Thread queryThread = RaftChannel.createDaemon(this::queryPeers, "raft-restart");
     private final ClientId clientId = ClientId.randomId();
     private @Nullable Listener listener;
@@ -87,6 +89,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         this.channel = new RaftChannel(environment.getTransport(), environment.createRandom());
         this.guard = new RestartGuard(peerNames);
         this.diskStall = new DiskStallDetector(settings.electionTimeout().multipliedBy(3), System::nanoTime);
+        this.probeFile = directory.resolveSibling(directory.getFileName() + "-probe");
+        // A new term preallocates a segment. As much again is left for the vote and a snapshot.
+        this.diskProbe = new DiskProbe(probeFile, 2 * settings.segmentBytes());
     }
 
     @Override
@@ -109,6 +114,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             requireWritableDisk();
             startOnEmptyLog(e);
         }
+        diskProbe.start();
         queryThread.start();
     }
 
@@ -206,7 +212,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
         List<String> peers = guard.getConflictingPeers();
         return peers.isEmpty()
-                ? ""
+                ? diskProbe.getFailure()
                 : "has a log from another history of the cluster than %s. Start the storage nodes, whose data decides, or start the coordinators with the unwanted one on empty directories"
                         .formatted(peers);
     }
@@ -248,6 +254,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             server = null;
         }
         channel.close();
+        diskProbe.close();
         if (currentServer != null) {
             currentServer.close();
         }
@@ -370,7 +377,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     /** Ratis reports a full disk with the same exceptions as a damaged file. */
     private void requireWritableDisk() {
-        Path probeFile = directory.resolveSibling(directory.getFileName() + "-probe");
         try {
             try {
                 Files.write(probeFile, new byte[Math.toIntExact(settings.segmentBytes())]);

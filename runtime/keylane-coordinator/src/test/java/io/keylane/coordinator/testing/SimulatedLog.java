@@ -80,6 +80,11 @@ public final class SimulatedLog {
         return coordinator;
     }
 
+    /** Sets what the log of the running coordinator {@code name} reports. It continues to work. */
+    public void setFailure(String name, String failure) {
+        members.get(name).failure = failure;
+    }
+
     public void setConditions(Conditions newConditions) {
         conditions = newConditions;
     }
@@ -202,6 +207,7 @@ public final class SimulatedLog {
         int appliedCount;
         long leadershipTerm;
         boolean isVerified;
+        String failure = "";
 
         Member(SimulatedNode node) {
             this.node = node;
@@ -221,6 +227,11 @@ public final class SimulatedLog {
                     }
                 });
             }
+        }
+
+        @Override
+        public String describeFailure() {
+            return failure;
         }
 
         @Override
