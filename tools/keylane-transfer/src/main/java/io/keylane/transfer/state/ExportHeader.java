@@ -133,10 +133,17 @@ public record ExportHeader(
         boolean isRemoved = eventTime.hasRemoval(name)
                 && pin.catalog().schemas().stream()
                         .noneMatch(schema -> schema.operator().equals(name) && !schema.isRemoved());
+        // An operator that was declared again is at the watermark of its removal, until the key groups reach that.
+        long[] removalWatermarks = new long[keyGroupCount];
+        Arrays.setAll(removalWatermarks, keyGroup -> {
+            long watermark = eventTime.getWatermark(name, EventTimeState.Kind.REMOVAL, keyGroup);
+            return watermark > pin.keyGroupWatermarks()[keyGroup] ? watermark : Long.MIN_VALUE;
+        });
         return new OperatorTime(
                 name,
                 listWatermarks(
-                        eventTime,
+                        eventTime.raiseWatermarks(new EventTimeState.OperatorEntry(
+                                name, EventTimeState.Kind.EFFECTIVE, removalWatermarks)),
                         name,
                         isRemoved ? EventTimeState.Kind.REMOVAL : EventTimeState.Kind.EFFECTIVE,
                         keyGroupCount),
@@ -188,6 +195,12 @@ public record ExportHeader(
             throw new IllegalArgumentException(
                     "key_group_watermarks must have key_group_count=%d numbers; remove it to change the count"
                             .formatted(header.keyGroupCount));
+        } else if (watermarks != null
+                && header.minWatermark != null
+                && Arrays.stream(header.toWatermarks(watermarks.size())).min().orElseThrow() > header.minWatermark) {
+            throw new IllegalArgumentException(
+                    "min_watermark=%d is below all key_group_watermarks, which override it; remove them to lower the watermark"
+                            .formatted(header.minWatermark));
         }
         header.toEventTime(false);
         header.toFormerPartitionCounts();
@@ -324,9 +337,38 @@ public record ExportHeader(
             state = raiseWatermarks(state, operator.name, EventTimeState.Kind.EFFECTIVE, operator.watermarks);
             state = raiseWatermarks(state, operator.name, EventTimeState.Kind.CLEANUP, operator.cleanupWatermarks);
         }
+        state = removeStaleCleanupWatermarks(state);
         return isExtended
                 ? state.keepWatermarks(listOperators(), toWatermarks(Objects.requireNonNull(keyGroupCount)))
                 : state;
+    }
+
+    /**
+     * A checkpoint's cleanup watermark exceeds its operator's watermark by at most 1 ms, within the timers of one time. A
+     * higher one is from before the header's watermark was lowered, and would close windows that are open again.
+     */
+    private EventTimeState removeStaleCleanupWatermarks(EventTimeState state) {
+        List<EventTimeState.OperatorEntry> entries = new ArrayList<>();
+        for (EventTimeState.OperatorEntry entry : state.operators()) {
+            long[] watermarks = entry.keyGroupWatermarks().clone();
+            if (entry.kind() == EventTimeState.Kind.CLEANUP) {
+                long[] headerWatermarks = toWatermarks(watermarks.length);
+                Arrays.setAll(
+                        watermarks,
+                        keyGroup -> isStaleTimerTime(
+                                        watermarks[keyGroup],
+                                        state.getEffectiveWatermark(entry.operator(), keyGroup, headerWatermarks))
+                                ? Long.MIN_VALUE
+                                : watermarks[keyGroup]);
+            }
+            entries.add(new EventTimeState.OperatorEntry(entry.operator(), entry.kind(), watermarks));
+        }
+        return new EventTimeState(List.copyOf(entries), state.expiryLimit());
+    }
+
+    /** Returns whether a timer at {@code timeMillis} can only have fired at a higher watermark than {@code watermark}. */
+    static boolean isStaleTimerTime(long timeMillis, long watermark) {
+        return timeMillis > watermark && timeMillis - 1 > watermark;
     }
 
     /** Omits the removed ones. */

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExportHeaderTest {
     private static final long[] KEY_GROUP_WATERMARKS = {4, 4};
@@ -63,6 +65,47 @@ class ExportHeaderTest {
 
         assertThatThrownBy(() -> ExportHeader.parseHeader(json, 0, json.length))
                 .hasMessageContainingAll("finished job", "expiry_limit=50");
+    }
+
+    @ParameterizedTest(name = "min_watermark={0} watermarks={1}")
+    @CsvSource({"1000,,true", "999,,true", "998,,false", "50,,false", "50,[1000],true", "50,[60],false"})
+    void keepsCleanupWatermarkUnlessWatermarkIsLowered(long minWatermark, String watermarks, boolean isKept) {
+        ExportHeader header = parseHeader("""
+                {"source_offsets":[],"key_group_count":2,"min_watermark":%d,
+                "operators":[{"name":"op","watermarks":%s,"cleanup_watermarks":[1000]}]}""".formatted(minWatermark, watermarks));
+
+        for (boolean isExtended : List.of(false, true)) {
+            assertThat(header.toEventTime(isExtended).getWatermark("op", EventTimeState.Kind.CLEANUP, 1))
+                    .isEqualTo(isKept ? 1000 : Long.MIN_VALUE);
+        }
+    }
+
+    @Test
+    void keepsWatermarksOfOperatorThatWasDeclaredAgain() throws IOException {
+        EventTimeState eventTime = EventTimeState.INITIAL
+                .recordRemovals(List.of("first"), new long[] {2, 900})
+                .raiseWatermarks(
+                        new EventTimeState.OperatorEntry("first", EventTimeState.Kind.CLEANUP, new long[] {2, 900}));
+
+        EventTimeState imported = writeAndParseHeader(eventTime).toEventTime(false);
+
+        assertThat(imported.getEffectiveWatermark("first", 0, KEY_GROUP_WATERMARKS))
+                .isEqualTo(4);
+        assertThat(imported.getEffectiveWatermark("first", 1, KEY_GROUP_WATERMARKS))
+                .isEqualTo(900);
+        assertThat(imported.getWatermark("first", EventTimeState.Kind.CLEANUP, 1))
+                .isEqualTo(900);
+    }
+
+    @Test
+    void refusesLoweredWatermarkThatKeyGroupWatermarksOverride() {
+        assertThatThrownBy(() -> parseHeader("""
+                        {"source_offsets":[],"key_group_count":2,"min_watermark":50,"key_group_watermarks":[900,901]}""")).hasMessageContainingAll("min_watermark=50", "key_group_watermarks");
+    }
+
+    private static ExportHeader parseHeader(String text) {
+        byte[] json = text.getBytes(UTF_8);
+        return ExportHeader.parseHeader(json, 0, json.length);
     }
 
     private static ExportHeader writeAndParseHeader(EventTimeState eventTime) throws IOException {
