@@ -14,4 +14,4 @@
 
 **Cost.** If the command fails while the timers of one millisecond have partly fired, a record at that millisecond can fire its window a second time, as it would after the command.
 
-**Unconfirmed remainder.** An import with a lowered watermark keeps those entries if the export lies between two timers of one millisecond. A first attempt to omit them read a line's `value` twice, failed its test, and was undone.
+An import with a lowered watermark [omits those entries too](bug-imports-2-stale-timer-time.md).

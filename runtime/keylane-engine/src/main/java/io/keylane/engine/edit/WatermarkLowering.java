@@ -62,7 +62,8 @@ public final class WatermarkLowering {
                 new ArrayDeque<>(ShardRange.listShardRanges(grant.placement().getShardCount()));
     }
 
-    private static BitSet findTimerTimeStates(List<StateSchema> schemas) {
+    /** Returns the ids of the states in which window operators record the time of a key's last timer. */
+    public static BitSet findTimerTimeStates(List<StateSchema> schemas) {
         List<String> windowOperators = schemas.stream()
                 .filter(schema -> schema.mapKeyFormat().contains("window-start("))
                 .map(StateSchema::operator)

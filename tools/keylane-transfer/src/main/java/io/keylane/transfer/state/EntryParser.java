@@ -1,16 +1,19 @@
 package io.keylane.transfer.state;
 
 import io.keylane.api.Limits;
+import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.engine.edit.ShardEntries;
+import io.keylane.engine.edit.WatermarkLowering;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.transfer.state.JsonLine.Field;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,7 @@ public final class EntryParser {
     private final long[] keyGroupWatermarks;
     private final EventTimeState eventTime;
     private final boolean isExported;
+    private final BitSet timerTimeStateIds;
     private final ByteWriter keyWriter = new ByteWriter();
     private final ByteWriter valueWriter = new ByteWriter();
 
@@ -35,6 +39,8 @@ public final class EntryParser {
         this.eventTime = eventTime;
         this.isExported = isExported;
         this.keyGroupWatermarks = keyGroupWatermarks;
+        timerTimeStateIds = WatermarkLowering.findTimerTimeStates(
+                formats.stream().map(StateFormat::schema).toList());
         formats.forEach(format -> formatsByOperator
                 .computeIfAbsent(format.schema().operator(), operator -> new LinkedHashMap<>())
                 .put(format.schema().state(), format));
@@ -57,20 +63,27 @@ public final class EntryParser {
         valueWriter.truncate(0);
         long expiry = State.NO_EXPIRY;
         if (isTimer) {
-            writeTimerKey(
-                    line,
-                    format,
-                    key,
-                    eventTime.getEffectiveWatermark(format.schema().operator(), shard, keyGroupWatermarks));
+            writeTimerKey(line, format, key, getWatermark(format, shard));
         } else {
             writeStateKey(line, format, key);
             expiry = writeValue(line, format.value(), Objects.requireNonNull(format.state()));
         }
         line.requireNoOtherField();
+        if (timerTimeStateIds.get(format.stateId())
+                && ExportHeader.isStaleTimerTime(
+                        Serializers.LONG.read(new ByteReader(valueWriter.toByteArray())),
+                        getWatermark(format, shard))) {
+            // The header's watermark was lowered, so the window's timer of that time can be set again.
+            return true;
+        }
         ByteWriter writer = entries.getWriter(shard);
         Entries.writeKey(writer, keyWriter.getArray(), 0, keyWriter.getSize());
         Entries.writeCell(writer, valueWriter.getArray(), 0, valueWriter.getSize(), expiry);
         return true;
+    }
+
+    private long getWatermark(StateFormat format, int keyGroup) {
+        return eventTime.getEffectiveWatermark(format.schema().operator(), keyGroup, keyGroupWatermarks);
     }
 
     /** {@code state} is null for the operator's timers. */

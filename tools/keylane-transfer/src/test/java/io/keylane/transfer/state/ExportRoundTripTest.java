@@ -150,6 +150,10 @@ class ExportRoundTripTest {
     }
 
     private List<String> importAndRender() throws IOException {
+        return importAndRender(graph);
+    }
+
+    private List<String> importAndRender(JobGraph graph) throws IOException {
         List<String> lines = new ArrayList<>();
         try (var source = new ExportFiles(List.of(directory), graph)) {
             source.seekProgress("", 1);
@@ -365,6 +369,36 @@ class ExportRoundTripTest {
             }
         };
         return JobGraph.buildGraph(job, List.of());
+    }
+
+    @ParameterizedTest(name = "timerTime={0} watermarks={1}")
+    @CsvSource({"101,,1", "102,,0", "999,,0", "999,[998],1"})
+    void omitsTimerTimeOfWindowsFromBeforeWatermarkWasLowered(long timerTime, String watermarks, int expectedCount)
+            throws IOException {
+        String fields = "'key_group_count':1,'operators':[{'name':'counts','watermarks':%s}],".formatted(watermarks);
+        writeFile(
+                "a",
+                "{" + fields + HEADER.substring(1)
+                        + "\n{'operator':'counts','key':'a','state':'timer-time','value':%d}".formatted(timerTime));
+
+        assertThat(importAndRender(createWindowGraph(Windows.createTumbling(Duration.ofSeconds(1)))))
+                .hasSize(expectedCount);
+        assertThat(importAndRender(createWindowGraph(Windows.createSessions(Duration.ofSeconds(1)))))
+                .hasSize(expectedCount);
+    }
+
+    @Test
+    void keepsStateNamedTimerTimeOfOtherOperator() throws IOException {
+        Job job = new Declarations() {
+            @Override
+            public List<State<?>> getStates() {
+                return List.of(ValueState.declare("timer-time", Serializers.LONG));
+            }
+        };
+        String line = "{'operator':'op','key':{'id':1,'region':'a'},'state':'timer-time','value':999}";
+        writeFile("a", HEADER + "\n" + line);
+
+        assertThat(importAndRender(JobGraph.buildGraph(job, List.of()))).containsExactly(line);
     }
 
     /** Expected to fail: the file equals an export whose last entries a user has removed, which must be accepted. */
