@@ -9,7 +9,9 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.edit.StateEditor;
+import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.Role;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.format.Compression;
@@ -22,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -65,6 +68,51 @@ class StoredStateIT extends AccountClusterFixture {
 
         eraseKey();
         failImportOfMissingJob(exported.get(0));
+    }
+
+    @Test
+    void keepsSavepointOfOriginalDuringErasureInCopy() throws Exception {
+        Path savepoint = directory.resolveSibling("savepoint");
+        startCluster(RECORD_COUNT);
+        waitForOffset(RECORD_COUNT);
+        runCommand("savepoint create", savepoint).requireSuccess();
+        runCommand("cluster stop").requireSuccess();
+        Path original = directory;
+        switchToCopy();
+        startCluster(RECORD_COUNT);
+
+        var result = Keylane.runCommand(
+                List.of("state", "erase", "--config", directory.resolve("config/worker-0.properties")),
+                List.of("--class-path", getTestClasses(), AccountJob.OPERATOR, KEY));
+        assertThat(findFilesWithText(savepoint, KEY)).as("after --config").isNotEmpty();
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.errors()).contains(original.toRealPath() + "], of which this cluster is a copy");
+
+        runCommand("savepoint restore --replace", savepoint).requireSuccess();
+        result = runCommand("state erase", AccountJob.OPERATOR, KEY);
+        assertThat(findFilesWithText(savepoint, KEY)).as("after a restore").isNotEmpty();
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.errors()).contains("of which this cluster is a copy");
+
+        String otherKey = AccountJob.selectKey(2);
+        Path ownSavepoint = directory.resolveSibling("own-savepoint");
+        runCommand("savepoint forget", savepoint).requireSuccess();
+        runCommand("savepoint create", ownSavepoint).requireSuccess();
+        runCommand("savepoint restore --replace", ownSavepoint).requireSuccess();
+        assertThat(findFilesWithText(ownSavepoint, otherKey)).isNotEmpty();
+        runCommand("state erase", AccountJob.OPERATOR, otherKey).requireSuccess();
+        assertThat(findFilesWithText(ownSavepoint, otherKey)).isEmpty();
+    }
+
+    private void switchToCopy() throws IOException {
+        Path copy = directory.resolveSibling("copy");
+        try (var paths = Files.walk(directory)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, copy.resolve(directory.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+        directory = copy;
+        cluster = new LocalCluster(Installation.getCurrent(), copy);
     }
 
     private void failImportOfMissingJob(String header) throws IOException {

@@ -84,7 +84,9 @@ final class EraseCommand implements Callable<Integer> {
                     target.getJobName(),
                     graph,
                     Duration.ofSeconds(timeoutSeconds),
-                    location -> cluster == null ? List.of() : cluster.listOriginals(location));
+                    location -> cluster == null
+                            ? LocalCluster.listOriginals(client.getAccess(), location)
+                            : cluster.listOriginals(location));
             if (!nodeNames.isEmpty()) {
                 eraser.recordStorageNodes(nodeNames);
             }

@@ -57,6 +57,16 @@ public final class LocalCluster {
         return directory.listOriginalsSince(savepoint.securityDirectory());
     }
 
+    /**
+     * Returns the clusters that may need {@code savepoint} too, if {@code access} has the security directory of a local
+     * cluster that is their copy.
+     */
+    public static List<Path> listOriginals(ClusterAccess access, SavepointLocation savepoint) {
+        var owner =
+                new ClusterDirectory(access.securityDirectory().toAbsolutePath().resolveSibling(""));
+        return owner.hasManifest() ? owner.listOriginalsSince(savepoint.securityDirectory()) : List.of();
+    }
+
     /** Returns the settings that tools need to reach the cluster and to load its job. */
     public Configuration loadConfiguration() {
         return loadConfiguration(readManifest().nodes().get(0));

@@ -197,7 +197,7 @@ public final class StateEraser {
         }
         originalsBySavepoint.keySet().removeAll(directories);
         originalsBySavepoint.forEach((savepoint, originals) -> failures.add(
-                ("the savepoint %s, which is unchanged, since it also belongs to %s, of which this cluster is a copy."
+                ("the savepoint %s, which is unchanged, since it may also belong to %s, of which this cluster is a copy."
                                 + " Name it with --savepoint to rewrite it for both, or run 'keylane savepoint forget' on this cluster")
                         .formatted(savepoint, originals)));
         Set<Integer> allMatchedIndexes = new HashSet<>();

@@ -21,6 +21,31 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
     }
 
     void registerSavepoint(Path directory, String jobInstanceId, CheckpointId checkpoint) throws IOException {
+        registerSavepoint(
+                directory,
+                jobInstanceId,
+                checkpoint,
+                toRegisteredPath(client.getAccess().securityDirectory()));
+    }
+
+    /**
+     * Keeps the security directory of the savepoint's writer, or stores that it is unknown. That of this command would
+     * make a copy of a local cluster the only owner of its original's savepoint.
+     */
+    void registerRestoredSavepoint(Path directory, SavepointManifest manifest) throws IOException {
+        var restored = new SavepointLocation(
+                jobName, getHostName(), toRegisteredPath(directory), manifest.jobInstanceId(), manifest.checkpoint());
+        String securityDirectory = client.listSavepoints(manifest.job()).stream()
+                .filter(location -> location.hasSameDirectory(restored) && location.hasSameSavepoint(restored))
+                .map(SavepointLocation::securityDirectory)
+                .findFirst()
+                .orElse("");
+        registerSavepoint(directory, manifest.jobInstanceId(), manifest.checkpoint(), securityDirectory);
+    }
+
+    private void registerSavepoint(
+            Path directory, String jobInstanceId, CheckpointId checkpoint, String securityDirectory)
+            throws IOException {
         client.registerSavepoint(
                 new SavepointLocation(
                         jobName,
@@ -29,7 +54,7 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
                         jobInstanceId,
                         checkpoint,
                         readDirectoryId(directory),
-                        toRegisteredPath(client.getAccess().securityDirectory())),
+                        securityDirectory),
                 true);
     }
 

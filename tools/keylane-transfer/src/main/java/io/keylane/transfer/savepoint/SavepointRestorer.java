@@ -55,8 +55,7 @@ public final class SavepointRestorer {
     private static void registerSavepoint(
             ClusterClient client, String jobName, Path directory, SavepointManifest manifest) {
         try {
-            new RegisteredSavepoints(client, jobName)
-                    .registerSavepoint(directory, manifest.jobInstanceId(), manifest.checkpoint());
+            new RegisteredSavepoints(client, jobName).registerRestoredSavepoint(directory, manifest);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
