@@ -71,6 +71,7 @@ public final class ExportFiles implements ImportSource {
         header = findHeader(files);
 
         isExtended = header.isExtendedBy(graph);
+        header.checkUnreadInput(graph, isExtended);
 
         catalog = StateCatalog.EMPTY.withSchemas(
                 ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));

@@ -49,6 +49,11 @@ final class SourceAlignment {
                 throw new StartupException(
                         "The offset of %s belongs to identity='%s', but the job's input has identity='%s'"
                                 .formatted(name, position.identity(), identity));
+            } else if (position.hasEnded() && !position.identity().equals(identity)) {
+                throw new StartupException(
+                        ("The offset of %s has no identity, so the job's input may have further records, but its watermark marks"
+                                        + " the partition as ended. Remove its watermark")
+                                .formatted(name));
             }
             var resolved = new SourcePosition(
                     position.source(),

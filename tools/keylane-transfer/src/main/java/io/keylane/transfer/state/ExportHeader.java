@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.JobGraph;
 import io.keylane.api.Limits;
 import io.keylane.api.function.Timer;
+import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
@@ -61,7 +62,11 @@ public record ExportHeader(
     /** Up to this version, the JSON of a record followed its Jackson annotations. */
     private static final int LAST_ANNOTATED_VERSION = 2;
 
-    /** The next offset to read in one partition. */
+    /**
+     * The next offset to read in one partition.
+     *
+     * @param endOffset the exported offset of a partition that has ended, which reveals an edit of {@code offset}
+     */
     public record Offset(
             @Nullable String source,
             @Nullable Integer partition,
@@ -69,7 +74,8 @@ public record ExportHeader(
             @Nullable Long offset,
             @Nullable Long watermark,
             @Nullable Integer generation,
-            @JsonInclude(Include.NON_NULL) @Nullable Long finalWatermark) {}
+            @JsonInclude(Include.NON_NULL) @Nullable Long finalWatermark,
+            @JsonInclude(Include.NON_NULL) @Nullable Long endOffset) {}
 
     /**
      * The watermarks of one operator that differ from those of the key groups. Each list has one number for all key groups,
@@ -103,7 +109,8 @@ public record ExportHeader(
                                 position.offset(),
                                 position.watermark(),
                                 position.generation() == 0 ? null : position.generation(),
-                                position.finalWatermark()))
+                                position.finalWatermark(),
+                                position.hasEnded() ? position.offset() : null))
                         .toList(),
                 watermarks.length,
                 minimum,
@@ -246,9 +253,15 @@ public record ExportHeader(
                 // This watermark would also mark the partition as ended.
                 throw new IllegalArgumentException(
                         ("source_offsets[%d] has no watermark, and min_watermark=%d is the end of input of a finished job, after which"
-                                        + " no record is read. To continue, set min_watermark to a time such as expiry_limit=%s, and remove the"
-                                        + " watermarks and cleanup_watermarks of operators. Windows that have fired can then fire again")
-                                .formatted(positions.size(), minWatermark, expiryLimit));
+                                        + " no record is read. %s")
+                                .formatted(positions.size(), minWatermark, describeContinuation()));
+            } else if (element.endOffset != null
+                    && !element.endOffset.equals(element.offset)
+                    && Objects.equals(element.watermark, Timer.END_OF_INPUT_MILLIS)) {
+                throw new IllegalArgumentException(
+                        ("source_offsets[%d] has offset=%d instead of end_offset=%d, but its watermark marks the partition as ended,"
+                                        + " so no record is read. Remove its watermark")
+                                .formatted(positions.size(), element.offset, element.endOffset));
             }
             positions.add(new SourcePosition(
                     element.source,
@@ -260,6 +273,41 @@ public record ExportHeader(
                     element.finalWatermark));
         }
         return positions;
+    }
+
+    /**
+     * Refuses input for an operator that is at the end of input, to which each record would be late. {@code isExtended}
+     * is the result of {@link #isExtendedBy}.
+     */
+    public void checkUnreadInput(JobGraph graph, boolean isExtended) {
+        if (getMinWatermark() < Timer.END_OF_INPUT_MILLIS) {
+            return;
+        }
+        Map<String, Boolean> hasEndedBySource = toPositions().stream()
+                .collect(Collectors.toMap(SourcePosition::source, SourcePosition::hasEnded, Boolean::logicalAnd));
+        for (GraphNode node : graph.getNodes()) {
+            if (node.operation() instanceof Operation.Process<?, ?, ?> process
+                    && (!isExtended || listOperators().contains(process.name()))) {
+                // As after an upgrade, an operator without windows can process the records of an added source.
+                boolean acceptsAddedSource =
+                        process.function().getCleanupWatermark(Timer.END_OF_INPUT_MILLIS) == Long.MIN_VALUE;
+                for (int sourceIndex : node.findSourceIndexes()) {
+                    if (graph.getNodes().get(sourceIndex).operation() instanceof Operation.Read<?> read
+                            && !hasEndedBySource.getOrDefault(read.name(), acceptsAddedSource)) {
+                        throw new StartupException(
+                                ("source='%s' has not ended in source_offsets, but min_watermark=%d is the end of input of a finished job,"
+                                                + " so all its records would be late for operator='%s'. %s")
+                                        .formatted(read.name(), minWatermark, process.name(), describeContinuation()));
+                    }
+                }
+            }
+        }
+    }
+
+    private String describeContinuation() {
+        return ("To continue, set min_watermark to a time such as expiry_limit=%s, and remove the watermarks of operators."
+                        + " Windows that have fired can then fire again")
+                .formatted(expiryLimit);
     }
 
     public Map<String, List<Integer>> toFormerPartitionCounts() {

@@ -3,9 +3,11 @@ package io.keylane.transfer.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.function.Timer;
 import io.keylane.protocol.SourcePosition;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +23,16 @@ class SourceAlignmentTest {
 
     private static List<SourcePosition> alignPositions(String words) {
         return SourceAlignment.alignPositions(parsePositions(words, 7), parsePositions("a0x a1x", 0));
+    }
+
+    @Test
+    void refusesEndedPartitionOnlyWithoutIdentity() {
+        List<SourcePosition> discovered = parsePositions("a0x", 0);
+        var ended = new SourcePosition("a", 0, "x", 7, Timer.END_OF_INPUT_MILLIS);
+
+        assertThat(SourceAlignment.alignPositions(List.of(ended), discovered)).containsExactly(ended);
+        assertThatThrownBy(() -> SourceAlignment.alignPositions(List.of(ended.withIdentity("")), discovered))
+                .hasMessageContainingAll("partition=0 of source='a'", "Remove its watermark");
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package io.keylane.transfer.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.function.Timer;
@@ -10,6 +11,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import java.io.IOException;
@@ -103,12 +105,39 @@ class ExportHeaderTest {
                         {"source_offsets":[],"key_group_count":2,"min_watermark":50,"key_group_watermarks":[900,901]}""")).hasMessageContainingAll("min_watermark=50", "key_group_watermarks");
     }
 
+    @Test
+    void refusesChangedOffsetOfEndedPartitionUntilItsWatermarkIsRemoved() throws IOException {
+        var ended = new SourcePosition("input", 0, "file", 7, Timer.END_OF_INPUT_MILLIS);
+        String exported = writeHeader(EventTimeState.INITIAL, List.of(ended));
+        String rewound = exported.replace("\"offset\":7", "\"offset\":0");
+
+        assertThat(parseHeader(exported).toPositions()).containsExactly(ended);
+        assertThatThrownBy(() -> parseHeader(rewound)).hasMessageContainingAll("offset=0", "end_offset=7");
+        assertThat(parseHeader(rewound.replace(",\"watermark\":" + Timer.END_OF_INPUT_MILLIS, ""))
+                        .toPositions())
+                .containsExactly(new SourcePosition("input", 0, "file", 0, 4));
+    }
+
+    /** Expected to fail: release 0.2.0 wrote no end_offset, so the header equals that of a partition that ends at 3. */
+    @Test
+    void failsToRefuseChangedOffsetOfEndedPartitionInExportOfEarlierRelease() {
+        String rewound = """
+                {"format_version":2,"source_offsets":[{"source":"input","partition":0,"identity":"file","offset":3,"watermark":%d}]}""".formatted(Timer.END_OF_INPUT_MILLIS);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThatThrownBy(() -> parseHeader(rewound)));
+    }
+
     private static ExportHeader parseHeader(String text) {
         byte[] json = text.getBytes(UTF_8);
         return ExportHeader.parseHeader(json, 0, json.length);
     }
 
     private static ExportHeader writeAndParseHeader(EventTimeState eventTime) throws IOException {
+        return parseHeader(writeHeader(eventTime, List.of()));
+    }
+
+    private static String writeHeader(EventTimeState eventTime, List<SourcePosition> positions) throws IOException {
         var catalog = new StateCatalog(Stream.of("first", "second", "removed")
                 .map(operator -> new StateSchema(
                         operator, "", StateSchema.Kind.TIMERS, "", "", "", State.NO_EXPIRY, operator.equals("removed")))
@@ -119,14 +148,13 @@ class ExportHeaderTest {
                 "instance",
                 1,
                 new CheckpointId(1, 7),
-                List.of(),
+                positions,
                 catalog,
                 placement,
                 KEY_GROUP_WATERMARKS,
                 eventTime,
                 Map.of());
-        byte[] json = ValueJson.MAPPER.writeValueAsBytes(
+        return ValueJson.MAPPER.writeValueAsString(
                 ExportHeader.describeCheckpoint(pin, eventTime, List.of(), List.of()));
-        return ExportHeader.parseHeader(json, 0, json.length);
     }
 }

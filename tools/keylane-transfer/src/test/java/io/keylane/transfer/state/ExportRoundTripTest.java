@@ -532,6 +532,33 @@ class ExportRoundTripTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'source':'input','partition':0,'offset':7,'watermark':END}  | counts | true  | false
+            {'source':'input','partition':0,'offset':7,'watermark':END},{'source':'former','partition':0,'offset':7,'watermark':5} | counts | true | false
+            {'source':'former','partition':0,'offset':7,'watermark':END} | former | true  | false
+            {'source':'former','partition':0,'offset':7,'watermark':END} | op     | false | false
+            {'source':'former','partition':0,'offset':7,'watermark':END} | counts | true  | true
+            {'source':'input','partition':0,'offset':0,'watermark':5}    | op     | false | true
+            ""                                                           | counts | true  | true
+            """)
+    void refusesUnreadInputForOperatorOfFinishedJob(
+            String offsets, String operator, boolean hasWindows, boolean isRefused) throws IOException {
+        JobGraph importingGraph = hasWindows ? createWindowGraph(Windows.createTumbling(Duration.ofSeconds(1))) : graph;
+        writeFile(
+                "a",
+                "{'source_offsets':[%s],'key_group_count':1,'min_watermark':END,'operators':[{'name':'%s'}]}"
+                        .formatted(offsets, operator)
+                        .replace("END", Long.toString(Timer.END_OF_INPUT_MILLIS)));
+
+        if (isRefused) {
+            assertThatThrownBy(() -> importAndRender(importingGraph))
+                    .hasMessageContainingAll("source='input'", "operator='" + operator + "'", "finished job");
+        } else {
+            assertThat(importAndRender(importingGraph)).isEmpty();
+        }
+    }
+
     @Test
     void refusesWindowsWithOtherParameters() throws IOException {
         Duration second = Duration.ofSeconds(1);
