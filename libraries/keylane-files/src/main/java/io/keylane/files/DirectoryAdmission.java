@@ -4,7 +4,6 @@ import io.keylane.api.connector.ConnectorException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
@@ -125,13 +124,7 @@ record DirectoryAdmission(FileDestination destination, String jobTag) {
     /** A job that starts anew on the output of another run would show each record twice. */
     private void requireNoOtherOutput() throws IOException {
         Path directory = destination.directory();
-        List<Path> entries = new ArrayList<>(DurableFiles.listDirectory(directory));
-        for (Path entry : List.copyOf(entries)) {
-            if (Files.isDirectory(entry) && Files.isReadable(entry)) {
-                entries.addAll(DurableFiles.listDirectory(entry));
-            }
-        }
-        for (Path entry : entries) {
+        for (Path entry : destination.listOutputEntries()) {
             if (PartNames.isOfOtherJob(entry.getFileName().toString(), jobTag) && !Files.isDirectory(entry)) {
                 throw new ConnectorException(("The output directory %s holds %s, which another job or an earlier run"
                                 + " wrote. Delete that output, or choose another directory.")

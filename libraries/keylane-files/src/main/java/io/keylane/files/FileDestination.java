@@ -10,6 +10,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,6 +52,24 @@ record FileDestination(Path directory) implements Destination {
         }
     }
 
+    /** The files of another job without progress also count, because that job may be an earlier restore of the same savepoint. */
+    @Override
+    public boolean mayHaveUntrackedOutput(String jobInstanceId) {
+        try {
+            Set<String> jobTags = new HashSet<>();
+            for (Path entry : Files.exists(directory) ? listOutputEntries() : List.<Path>of()) {
+                String jobTag = PartNames.findJobTag(entry.getFileName().toString());
+                if (jobTag != null) {
+                    jobTags.add(jobTag);
+                }
+            }
+            return jobTags.contains(createJobTag(jobInstanceId))
+                    || !jobTags.stream().allMatch(jobTag -> Files.exists(getStreamDirectory(new PartNames(jobTag, 0))));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
     @Override
     public void acceptExistingOutput(String jobInstanceId) {
         try {
@@ -80,6 +102,17 @@ record FileDestination(Path directory) implements Destination {
 
     Path getProgressDirectory() {
         return directory.resolve(PROGRESS_DIRECTORY);
+    }
+
+    /** Returns the entries of the directory and of its readable subdirectories. */
+    List<Path> listOutputEntries() throws IOException {
+        List<Path> entries = new ArrayList<>(DurableFiles.listDirectory(directory));
+        for (Path entry : List.copyOf(entries)) {
+            if (Files.isDirectory(entry) && Files.isReadable(entry)) {
+                entries.addAll(DurableFiles.listDirectory(entry));
+            }
+        }
+        return entries;
     }
 
     /** Afterwards the other jobs' committed files are in the output, and their present writers can add none. */

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -244,6 +245,36 @@ class JsonLinesSinkTest {
     void refusesASubdirectoryThatIsNoPlainName(String name) {
         assertThatThrownBy(() -> JsonLinesSink.create(directory, name, FORMAT))
                 .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void findsOutputOfAnyJobWithoutProgress() throws IOException {
+        var destination = new FileDestination(directory);
+        publishNumber(openWriter(), 0);
+        assertThat(destination.mayHaveUntrackedOutput("other")).isFalse();
+
+        Files.move(destination.getProgressDirectory(), directory.resolve("moved"));
+        assertThat(destination.mayHaveUntrackedOutput(JOB_INSTANCE_ID)).isTrue();
+        assertThat(destination.mayHaveUntrackedOutput("other"))
+                .as("the files may be those of an earlier restore")
+                .isTrue();
+
+        openWriter().publishRecords(consumer -> {}, new byte[1]);
+        assertThat(destination.mayHaveUntrackedOutput(JOB_INSTANCE_ID))
+                .as("after a reservation")
+                .isTrue();
+
+        deleteOutput();
+        assertThat(destination.mayHaveUntrackedOutput(JOB_INSTANCE_ID)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"part-0123abcd-000-000000000005.jsonl, true", "part-00000.jsonl, false", "notes.txt, false"})
+    void findsUntrackedOutputOnlyInFilesWithJobTag(String name, boolean isUntracked) throws IOException {
+        Files.createFile(Files.createDirectory(directory.resolve("first")).resolve(name));
+
+        assertThat(new FileDestination(directory).mayHaveUntrackedOutput(JOB_INSTANCE_ID))
+                .isEqualTo(isUntracked);
     }
 
     private StreamWriter openWriter() {

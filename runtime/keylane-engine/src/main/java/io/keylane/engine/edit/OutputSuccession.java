@@ -43,8 +43,8 @@ public record OutputSuccession(
                     + " Unless it is first started and stopped with this release, it cannot be blocked and could resume";
 
     private static final String UNTRACKED_OUTPUT =
-            "The destination has output, but no progress of the savepoint's job, as with another or a deleted progress topic."
-                    + " That job may have published there after the savepoint";
+            "The destination has output, but no progress of the savepoint's job, as with another or a deleted progress topic,"
+                    + " or an output directory without its .keylane subdirectory. That job may have published there after the savepoint";
 
     public OutputSuccession(Destination destination, String predecessorId, CheckpointId savepoint, int streamCount) {
         this(destination, predecessorId, savepoint, streamCount, List.of(), 0);
