@@ -425,6 +425,55 @@ class KafkaSinkTest extends BrokerFixture {
                 .isThrownBy(() -> assertThat(overlap).isNotEqualTo(StreamSnapshot.Overlap.NONE));
     }
 
+    @Test
+    void distinguishesFormerTopicUntilJobWritesItAgain() throws Exception {
+        broker.createTopic(topic + "-next", Map.of());
+        Destination next = openSink(createClusterBuilder(broker.getAddress()).build(), topic + "-next")
+                .getDestination();
+        try (StreamWriter writer = openStream(0)) {
+            writer.startAttempt(new byte[] {7});
+        }
+        try (StreamWriter writer = next.openStream(topic, 0)) {
+            writer.startAttempt(new byte[] {8});
+        }
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.FORMER);
+        assertThat(next.mergeWith(sink.getDestination()).inspectStream(topic, 0).overlap())
+                .isEqualTo(StreamSnapshot.Overlap.SHARED);
+
+        try (StreamWriter takeover = openStream(0)) {
+            assertThat(takeover.readProgress()).containsExactly(8);
+            takeover.publishRecords(consumer -> {}, new byte[] {9});
+            takeover.finishStream();
+            assertThat(sink.getDestination().inspectStream(topic, 0).overlap())
+                    .isEqualTo(StreamSnapshot.Overlap.FORMER);
+            assertThat(next.inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.SHARED);
+
+            takeover.startAttempt(new byte[] {10});
+        }
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.SHARED);
+        assertThat(next.inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.FORMER);
+    }
+
+    /** Expected to fail: format version 2 lists a former topic exactly like a current one that has no position. */
+    @Test
+    void distinguishesFormerTopicOfFormatVersion2() throws Exception {
+        broker.createTopic(topic + "-next", Map.of());
+        Destination next = openSink(createClusterBuilder(broker.getAddress()).build(), topic + "-next")
+                .getDestination();
+        // Without startAttempt, a writer adds its topics and marks none, as release 0.2.0 did.
+        for (Destination destination : List.of(sink.getDestination(), next)) {
+            try (StreamWriter writer = destination.openStream(topic, 0)) {
+                writer.publishRecords(consumer -> {}, new byte[] {7});
+            }
+        }
+
+        StreamSnapshot.Overlap overlap =
+                sink.getDestination().inspectStream(topic, 0).overlap();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(overlap).isEqualTo(StreamSnapshot.Overlap.FORMER));
+    }
+
     private void storeProgressOfFormatVersion1(List<String> outputTopics) throws Exception {
         try (var former = broker.openProducer("keylane-" + topic + "-0")) {
             former.beginTransaction();

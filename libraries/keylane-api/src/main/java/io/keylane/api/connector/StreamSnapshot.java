@@ -13,6 +13,9 @@ public record StreamSnapshot(byte[] progress, boolean isDeferred, Overlap overla
 
         /** The stream names no target and has no output anywhere, so only the job's other streams can tell. */
         NO_OUTPUT,
-        SHARED
+        SHARED,
+
+        /** Only earlier versions of the stream's job had a sink for a shared target. */
+        FORMER
     }
 }

@@ -15,7 +15,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * partitions decide which of {@code progress} and {@code previousProgress} holds.
  *
  * <p>Version 1 is the engine's progress alone, which holds only if its transaction has committed. Version 2 is the version byte, then
- * the components in order, with variable-width numbers and sized arrays and lists.
+ * the components in order, with variable-width numbers and sized arrays and lists. Version 3 adds {@link Topic#isFormer}, and is
+ * written only if that is true for a topic.
  *
  * @param progress the engine's progress after the records of this transaction
  * @param previousProgress the engine's progress before them; empty if there was none
@@ -23,14 +24,22 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * @param isSealed whether nothing is written under {@code producerId} until a later progress record has committed
  */
 record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId, boolean isSealed, List<Topic> topics) {
-    private static final byte FORMAT_VERSION = 2;
+    private static final byte FORMAT_VERSION = 3;
+    private static final byte UNMARKED_FORMAT_VERSION = 2;
 
     /**
      * A topic that the stream has had a sink for.
      *
      * @param partitionCount distributes the stored records that name no partition, so that all writers agree on them
+     * @param isFormer whether the last attempt that started the stream had no sink for the topic
      */
-    record Topic(String name, Uuid id, boolean usesSequences, int partitionCount, List<Position> positions) {}
+    record Topic(
+            String name,
+            Uuid id,
+            boolean usesSequences,
+            int partitionCount,
+            List<Position> positions,
+            boolean isFormer) {}
 
     /**
      * How far the stream has written one partition. Counts start at 0 with each {@code producerId}.
@@ -73,7 +82,7 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
         if (value.length == 0 || isVersion1(value)) {
             return wrapProgress(value);
         }
-        if (value[0] != FORMAT_VERSION) {
+        if (value[0] != FORMAT_VERSION && value[0] != UNMARKED_FORMAT_VERSION) {
             throw new ConnectorException(
                     "A progress record has formatVersion=%d, expected at most %d".formatted(value[0], FORMAT_VERSION));
         }
@@ -84,7 +93,7 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
                     reader.readSizedBytes(),
                     reader.readSignedVarLong(),
                     reader.readByte() != 0,
-                    readList(reader, ProgressRecord::readTopic));
+                    readList(reader, topicReader -> readTopic(topicReader, value[0] == FORMAT_VERSION)));
         } catch (MalformedBytesException exception) {
             throw new ConnectorException("A progress record is corrupt: " + exception.getMessage(), exception);
         }
@@ -92,7 +101,8 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
 
     byte[] encodeRecord() {
         ByteWriter writer = new ByteWriter();
-        writer.writeByte(FORMAT_VERSION);
+        boolean hasFormerTopic = topics.stream().anyMatch(Topic::isFormer);
+        writer.writeByte(hasFormerTopic ? FORMAT_VERSION : UNMARKED_FORMAT_VERSION);
         writer.writeSizedBytes(progress, 0, progress.length);
         writer.writeSizedBytes(previousProgress, 0, previousProgress.length);
         writer.writeSignedVarLong(producerId);
@@ -114,17 +124,21 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
                 writer.writeVarLong(position.searchOffset + 1);
                 writer.writeVarLong(position.transactionEpoch + 1L);
             }
+            if (hasFormerTopic) {
+                writer.writeByte(topic.isFormer ? 1 : 0);
+            }
         }
         return writer.toByteArray();
     }
 
-    private static Topic readTopic(ByteReader reader) {
+    private static Topic readTopic(ByteReader reader, boolean hasFormerFlag) {
         return new Topic(
                 reader.readString(),
                 new Uuid(reader.readLong(), reader.readLong()),
                 reader.readByte() != 0,
                 reader.readVarInt(),
-                readList(reader, ProgressRecord::readPosition));
+                readList(reader, ProgressRecord::readPosition),
+                hasFormerFlag && reader.readByte() != 0);
     }
 
     private static Position readPosition(ByteReader reader) {

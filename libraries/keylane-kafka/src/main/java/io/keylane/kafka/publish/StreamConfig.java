@@ -77,9 +77,15 @@ public record StreamConfig(
     private StreamSnapshot.Overlap findOverlap(RetryLoop retries, ProgressLog.Entry entry, ProgressRecord record) {
         if (!ProgressRecord.isVersion1(entry.value())) {
             // A job also writes to a topic that was recreated.
-            return record.topics().stream().anyMatch(written -> topics.contains(written.name()))
-                    ? StreamSnapshot.Overlap.SHARED
-                    : StreamSnapshot.Overlap.NONE;
+            List<ProgressRecord.Topic> sharedTopics = record.topics().stream()
+                    .filter(written -> topics.contains(written.name()))
+                    .toList();
+            if (sharedTopics.isEmpty()) {
+                return StreamSnapshot.Overlap.NONE;
+            }
+            return sharedTopics.stream().allMatch(ProgressRecord.Topic::isFormer)
+                    ? StreamSnapshot.Overlap.FORMER
+                    : StreamSnapshot.Overlap.SHARED;
         }
         var states = ProducerStates.lookUpStates(retries, listPartitions(retries), catalog::getMinInSyncReplicas);
         if (states.values().stream().anyMatch(found -> found.findState(entry.producerId()) != null)) {

@@ -242,7 +242,8 @@ final class StreamRecovery {
                         /* searchOffset= */ hasRecords ? 0 : ProgressRecord.Position.NO_OFFSET,
                         position.transactionEpoch()))
                 .toList();
-        return new ProgressRecord.Topic(topic.name(), currentId, true, topic.partitionCount(), positions);
+        return new ProgressRecord.Topic(
+                topic.name(), currentId, true, topic.partitionCount(), positions, topic.isFormer());
     }
 
     private static ProgressRecord.Topic resolveTopic(
@@ -263,7 +264,7 @@ final class StreamRecovery {
                     hasSameProducer ? position.transactionEpoch() : -1));
         }
         return new ProgressRecord.Topic(
-                topic.name(), topic.id(), topic.usesSequences(), topic.partitionCount(), positions);
+                topic.name(), topic.id(), topic.usesSequences(), topic.partitionCount(), positions, topic.isFormer());
     }
 
     private void lookUpStates(List<TopicPartition> partitions) {

@@ -4,10 +4,12 @@ import io.keylane.api.connector.ConnectorException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -26,6 +28,7 @@ final class StreamState {
     private final ProducerSettings settings;
     private final long producerId;
     private final Map<String, TopicOutput> topics = new LinkedHashMap<>();
+    private final Set<String> formerTopics = new HashSet<>();
     private final List<PartitionOutput> outputs = new ArrayList<>();
     private final ArrayDeque<Publication> publications = new ArrayDeque<>();
     private byte[] progress;
@@ -38,18 +41,27 @@ final class StreamState {
         isSealed = record.isSealed();
         for (ProgressRecord.Topic topic : record.topics()) {
             addTopic(topic.name(), topic.id(), topic.usesSequences(), topic.partitionCount());
+            if (topic.isFormer()) {
+                formerTopics.add(topic.name());
+            }
             topic.positions()
                     .forEach(position -> addOutput(Objects.requireNonNull(topics.get(topic.name())), position));
         }
     }
 
-    /** Returns the state in which the stream continues under {@code newProducerId}, with counts from 0. It remembers all topics. */
+    /**
+     * Returns the state in which the stream continues under {@code newProducerId}, with counts from 0. It remembers all topics.
+     *
+     * @param currentTopics empty for a finished stream, which keeps its former topics
+     */
     StreamState createSuccessor(long newProducerId, List<TopicSettings> currentTopics) {
         requireNoLaterOutput();
         var successor =
                 new StreamState(new ProgressRecord(progress, progress, newProducerId, true, List.of()), settings);
         topics.values().forEach(topic -> successor.addTopic(topic.name, topic.id, false, topic.partitionCount));
+        successor.formerTopics.addAll(currentTopics.isEmpty() ? formerTopics : topics.keySet());
         for (TopicSettings topic : currentTopics) {
+            successor.formerTopics.remove(topic.name());
             boolean usesSequences = topic.sequenceProblem().isEmpty();
             successor.addTopic(topic.name(), topic.id(), usesSequences, topic.partitionCount());
             for (int index = 0; usesSequences && index < topic.partitionCount(); index++) {
@@ -125,7 +137,12 @@ final class StreamState {
                 }
             }
             storedTopics.add(new ProgressRecord.Topic(
-                    topic.name, topic.id, topic.usesSequences, topic.partitionCount, positions));
+                    topic.name,
+                    topic.id,
+                    topic.usesSequences,
+                    topic.partitionCount,
+                    positions,
+                    formerTopics.contains(topic.name)));
         }
         return new ProgressRecord(
                 newProgress == null ? progress : newProgress, progress, producerId, isSealed, storedTopics);

@@ -42,6 +42,10 @@ public record OutputSuccession(
             "The job's progress is of release 0.1.0, and no remaining output shows whether it writes the same topics."
                     + " Unless it is first started and stopped with this release, it cannot be blocked and could resume";
 
+    private static final String FORMER_TOPICS =
+            "The restored job shares only topics that an earlier version of the savepoint's job wrote."
+                    + " Blocking that job would stop its other output, and otherwise it could return to those topics";
+
     private static final String UNTRACKED_OUTPUT =
             "The destination has output, but no progress of the savepoint's job, as with another or a deleted progress topic,"
                     + " or an output directory without its .keylane subdirectory. That job may have published there after the savepoint";
@@ -106,7 +110,12 @@ public record OutputSuccession(
                 .orElse(null);
         if (conflict != null) {
             return conflict;
-        } else if (overlaps.contains(StreamSnapshot.Overlap.SHARED)) {
+        } else if (first != null && first.overlap() == StreamSnapshot.Overlap.FORMER && idleThroughEpoch == 0) {
+            // A predecessor that the coordinators know is replaced by this restore, so retiring it stops no other
+            // output.
+            return FORMER_TOPICS;
+        } else if (overlaps.contains(StreamSnapshot.Overlap.SHARED)
+                || overlaps.contains(StreamSnapshot.Overlap.FORMER)) {
             return retiresPredecessor ? retireStreams(streams.keySet(), marker) : null;
         }
         // Each attempt writes stream 0, so it shows what the predecessor would write now.

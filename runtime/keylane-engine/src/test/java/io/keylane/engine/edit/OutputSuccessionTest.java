@@ -62,7 +62,9 @@ class OutputSuccessionTest {
         "UNKNOWN, 41, true",
         "UNKNOWN, 50, true",
         "SHARED, 50, true",
-        "NO_OUTPUT, 41, true"
+        "NO_OUTPUT, 41, true",
+        "FORMER, 41, true",
+        "FORMER, 50, true"
     })
     void leavesOriginalUntouchedByShadowOrRefusedRestore(
             StreamSnapshot.Overlap overlap, long epoch, boolean isRefused) {
@@ -72,6 +74,22 @@ class OutputSuccessionTest {
         assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true) != null).isEqualTo(isRefused);
         original.startAttempt(original.readProgress());
         assertThat(readProgress(0)).isEqualTo(new StreamProgress(3, epoch, 0));
+    }
+
+    @Test
+    void retiresOriginalWithFormerTargetOnlyIfRestoreReplacesIt() {
+        publishProgress(0, new StreamProgress(3, 41, 0));
+        destination.overlap = StreamSnapshot.Overlap.FORMER;
+        var checkpoint = new CheckpointId(3, 40);
+
+        assertThat(succession.withJobOutput("other", 40, checkpoint).findRepeatedOutput(SUCCESSOR_ID, true))
+                .contains("an earlier version");
+        assertThat(readProgress(0)).isEqualTo(new StreamProgress(3, 41, 0));
+
+        assertThat(succession.withJobOutput("original", 40, checkpoint).findRepeatedOutput(SUCCESSOR_ID, true))
+                .isNull();
+        assertThat(readProgress(0).attempt()).isEqualTo(StreamProgress.RETIRED_ATTEMPT);
+        assertThat(succession.findRepeatedOutput(OTHER_SUCCESSOR_ID, true)).startsWith("Another restore");
     }
 
     @Test
