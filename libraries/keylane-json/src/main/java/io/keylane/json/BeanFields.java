@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.annotation.JsonAppend;
 import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
 import com.fasterxml.jackson.databind.deser.CreatorProperty;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param mandatoryProperties the primitive and required properties that are not a constructor's, which Jackson checks
  * @param writtenNames the fields that Jackson writes for the class, even if it does not read them
  * @param typeProperty the field with the class's type id, or null
+ * @param hasAlternativeNames whether several field names can bind one property, as aliases or in another case
+ * @param scalarClass the type of a {@code @JsonValue} that is written as a plain number or boolean, or null
  */
 record BeanFields(
         Class<?> valueClass,
@@ -44,7 +47,9 @@ record BeanFields(
         List<SettableBeanProperty> properties,
         List<SettableBeanProperty> mandatoryProperties,
         Set<String> writtenNames,
-        @Nullable String typeProperty) {
+        @Nullable String typeProperty,
+        boolean hasAlternativeNames,
+        @Nullable Class<?> scalarClass) {
     static BeanFields listFields(BeanDeserializerBase deserializer, DeserializationContext context) {
         DeserializationConfig config = context.getConfig();
         BeanDescription description = config.introspect(deserializer.getValueType());
@@ -84,7 +89,23 @@ record BeanFields(
                 properties,
                 mandatory,
                 listWrittenNames(description, readable),
-                findTypeProperty(description.getClassInfo().getAnnotation(JsonTypeInfo.class)));
+                findTypeProperty(description.getClassInfo().getAnnotation(JsonTypeInfo.class)),
+                deserializer.isCaseInsensitive()
+                        || properties.stream().anyMatch(property -> !property.findAliases(config)
+                                .isEmpty()),
+                findScalarClass(description));
+    }
+
+    private static @Nullable Class<?> findScalarClass(BeanDescription description) {
+        AnnotatedMember accessor = description.findJsonValueAccessor();
+        return accessor != null
+                        && ScalarDeserializer.isScalar(accessor.getRawType())
+                        && accessor.getRawType() != Character.class
+                        && !accessor.hasAnnotation(JsonSerialize.class)
+                        && !accessor.hasAnnotation(com.fasterxml.jackson.annotation.JsonFormat.class)
+                        && description.getClassInfo().getAnnotation(JsonSerialize.class) == null
+                ? accessor.getRawType()
+                : null;
     }
 
     /** Returns the getter or field of {@code valueClass} that holds {@code property}, or null. */

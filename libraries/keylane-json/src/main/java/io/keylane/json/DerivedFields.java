@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.keylane.api.function.FailureAttribution;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,6 +82,28 @@ final class DerivedFields {
     /** Returns a parser at the start of the object. */
     JsonParser createParser() throws IOException {
         return tokens.asParserOnFirstToken();
+    }
+
+    /** Returns whether two fields of the object have the same tokens. */
+    boolean hasEqualValues(String firstName, String secondName) throws IOException {
+        return listValueTokens(firstName).equals(listValueTokens(secondName));
+    }
+
+    private List<String> listValueTokens(String name) throws IOException {
+        JsonParser fields = createParser();
+        while (fields.nextToken() == JsonToken.FIELD_NAME
+                && !fields.currentName().equals(name)) {
+            fields.nextToken();
+            fields.skipChildren();
+        }
+        List<String> valueTokens = new ArrayList<>();
+        int depth = 0;
+        do {
+            JsonToken token = fields.nextToken();
+            valueTokens.add(token + " " + fields.getText());
+            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+        } while (depth > 0);
+        return valueTokens;
     }
 
     /** Returns whether {@code accessor}, which reads {@code property} of {@code bean}, is independent of its initial value. */

@@ -1,5 +1,6 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
@@ -9,16 +10,20 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,8 @@ final class FieldNameCheck extends DelegatingDeserializer {
 
     static final String MISSING_VALUE = "the value is missing or null";
 
+    static final String CONFLICTING_VALUES = "name one property, and have different values";
+
     private static final long serialVersionUID = 1;
 
     /** Is set on first use, when Jackson has resolved the properties. Threads that race compute equal values. */
@@ -61,20 +68,27 @@ final class FieldNameCheck extends DelegatingDeserializer {
     /** Gives the name of a property its prefix and suffix. Null unless the object is unwrapped. */
     private final transient @Nullable NameTransformer unwrapper;
 
+    /** Whether the enclosing property declares another JSON type for a class that is written as a scalar. */
+    private final boolean declaresType;
+
     FieldNameCheck(JsonDeserializer<?> delegate) {
-        this(delegate, null, null);
+        this(delegate, null, null, false);
     }
 
     private FieldNameCheck(
-            JsonDeserializer<?> delegate, @Nullable String typeProperty, @Nullable NameTransformer unwrapper) {
+            JsonDeserializer<?> delegate,
+            @Nullable String typeProperty,
+            @Nullable NameTransformer unwrapper,
+            boolean declaresType) {
         super(delegate);
+        this.declaresType = declaresType;
         this.typeProperty = typeProperty;
         this.unwrapper = unwrapper;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-        return new FieldNameCheck(delegate, typeProperty, unwrapper);
+        return new FieldNameCheck(delegate, typeProperty, unwrapper, declaresType);
     }
 
     @Override
@@ -82,7 +96,13 @@ final class FieldNameCheck extends DelegatingDeserializer {
             throws JsonMappingException {
         JsonDeserializer<?> contextual = super.createContextual(context, property);
         String name = property == null ? null : BeanFields.findTypeProperty(property.getAnnotation(JsonTypeInfo.class));
-        return name == null ? contextual : new FieldNameCheck(contextual.getDelegatee(), name, unwrapper);
+        boolean hasOtherType = property != null
+                && (ExactBinding.findFormat(context, property, handledType()).getShape() == Shape.STRING
+                        || property.getAnnotation(JsonSerialize.class) != null);
+        return name == null && !hasOtherType
+                ? contextual
+                : new FieldNameCheck(
+                        contextual.getDelegatee(), name == null ? typeProperty : name, unwrapper, hasOtherType);
     }
 
     @Override
@@ -91,7 +111,7 @@ final class FieldNameCheck extends DelegatingDeserializer {
         NameTransformer chained =
                 unwrapper == null ? transformer : NameTransformer.chainedTransformer(transformer, unwrapper);
         // The caller recognizes by identity a class that cannot be unwrapped.
-        return unwrapping == _delegatee ? this : new FieldNameCheck(unwrapping, typeProperty, chained);
+        return unwrapping == _delegatee ? this : new FieldNameCheck(unwrapping, typeProperty, chained, declaresType);
     }
 
     @Override
@@ -101,27 +121,72 @@ final class FieldNameCheck extends DelegatingDeserializer {
                 || DerivedFields.isProbing(context)) {
             return _delegatee.deserialize(parser, context);
         } else if (parser.currentToken().isScalarValue()) {
-            // Jackson passes a fraction to a constructor's double parameter without a deserializer.
-            boolean isRounded = parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !StoredJsonDecoder.isStored(context);
             return _delegatee.deserialize(
-                    isRounded && deserializer.getValueInstantiator().canCreateFromDouble()
-                            ? new ExactParser(parser, double.class, false)
-                            : parser,
-                    context);
+                    StoredJsonDecoder.isStored(context) ? parser : checkScalar(parser, deserializer, context), context);
         }
+        BeanFields declared = getFields(deserializer, context);
+        if (parser.isExpectedStartArrayToken()) {
+            return readArray(parser, declared, context);
+        }
+        return readObject(parser, declared, null, context);
+    }
+
+    /** Reads a {@code @JsonMerge} property, whose missing fields keep the values of {@code mergedBean}. */
+    @Override
+    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context, Object mergedBean)
+            throws IOException {
+        if (_delegatee instanceof BeanDeserializerBase deserializer
+                && parser.currentToken() != null
+                && !DerivedFields.isProbing(context)
+                && !StoredJsonDecoder.isStored(context)) {
+            BeanFields declared = getFields(deserializer, context);
+            if (parser.isExpectedStartObjectToken()) {
+                return readObject(parser, declared, mergedBean, context);
+            } else if (parser.currentToken().isScalarValue()
+                    || (parser.isExpectedStartArrayToken() && !declared.isArray())) {
+                // Jackson would skip the value.
+                throw new RefusedValueException(
+                        parser, "the value is not a valid " + handledType().getSimpleName());
+            }
+        }
+        return super.deserialize(parser, context, mergedBean);
+    }
+
+    private BeanFields getFields(BeanDeserializerBase deserializer, DeserializationContext context) {
         BeanFields declared = fields;
         if (declared == null) {
             declared = BeanFields.listFields(deserializer, context);
             fields = declared;
         }
-        if (parser.isExpectedStartArrayToken()) {
-            return readArray(parser, declared, context);
-        } else if (DerivedFields.isEnabled(context)
-                && !declared.mandatoryProperties().isEmpty()) {
-            var derived = new DerivedFields(_delegatee, parser, context);
-            return readObject(FieldTracker.wrapParser(derived.createParser()), declared, derived, context);
+        return declared;
+    }
+
+    /** Returns the parser to read with. Jackson converts a scalar for a constructor's parameter without a deserializer. */
+    private JsonParser checkScalar(JsonParser parser, BeanDeserializerBase deserializer, DeserializationContext context)
+            throws IOException {
+        ValueInstantiator instantiator = deserializer.getValueInstantiator();
+        boolean isDelegated = instantiator.canCreateUsingDelegate() || deserializer.getObjectIdReader() != null;
+        if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+            if (instantiator.canCreateFromDouble() && !instantiator.canCreateFromBigDecimal() && !isDelegated) {
+                // Jackson converts a buffered number from a BigDecimal, without a call of this method.
+                new ExactParser(parser, double.class, false).getDoubleValue();
+            } else if (instantiator.canCreateFromDouble() || (instantiator.canCreateFromBigDecimal() && !isDelegated)) {
+                return new ExactParser(parser, double.class, false);
+            }
+        } else if (parser.hasToken(JsonToken.VALUE_NUMBER_INT) && !isDelegated) {
+            if (instantiator.canCreateFromDouble()
+                    && !instantiator.canCreateFromLong()
+                    && !instantiator.canCreateFromBigInteger()
+                    && parser.getNumberType() != JsonParser.NumberType.INT) {
+                ExactParser.checkDigits(parser, parser.getText(), Double.parseDouble(parser.getText()));
+            }
+        } else if (parser.hasToken(JsonToken.VALUE_STRING) && !isDelegated && !instantiator.canCreateFromString()) {
+            Class<?> scalarClass = getFields(deserializer, context).scalarClass();
+            if (scalarClass != null) {
+                ScalarDeserializer.checkToken(parser, scalarClass, declaresType);
+            }
         }
-        return readObject(FieldTracker.wrapParser(parser), declared, null, context);
+        return parser;
     }
 
     private @Nullable Object readArray(JsonParser parser, BeanFields declared, DeserializationContext context)
@@ -139,11 +204,18 @@ final class FieldNameCheck extends DelegatingDeserializer {
     }
 
     private @Nullable Object readObject(
-            FieldTracker parser, BeanFields declared, @Nullable DerivedFields derived, DeserializationContext context)
+            JsonParser source, BeanFields declared, @Nullable Object mergedBean, DeserializationContext context)
             throws IOException {
+        DerivedFields derived = DerivedFields.isEnabled(context)
+                        && (!declared.mandatoryProperties().isEmpty() || declared.hasAlternativeNames())
+                ? new DerivedFields(_delegatee, source, context)
+                : null;
+        FieldTracker parser = FieldTracker.wrapParser(derived == null ? source : derived.createParser());
         int outerCount = getIgnoredNames(context).size();
         int outerPartCount = UnwrappedFields.getPendingParts(context).size();
-        Object bean = bindObject(parser, declared, context);
+        Object bean = mergedBean == null
+                ? bindObject(parser, declared, context)
+                : super.deserialize(parser, context, mergedBean);
         boolean isComplete = parser.isAtEndOfObject();
         List<IgnoredField> ignoredNames = getIgnoredNames(context);
         while (ignoredNames.size() > outerCount) {
@@ -157,10 +229,11 @@ final class FieldNameCheck extends DelegatingDeserializer {
             }
         }
         if (isComplete && !StoredJsonDecoder.isStored(context)) {
+            checkAlternativeNames(parser, declared, derived);
             checkUnwrappedParts(parser, declared, outerPartCount, context);
         }
         // Jackson writes no field for an unwrapped object that is null.
-        if (isAbsentPart(parser, declared)) {
+        if (mergedBean != null || isAbsentPart(parser, declared)) {
             return bean;
         }
         for (SettableBeanProperty property : declared.mandatoryProperties()) {
@@ -171,6 +244,31 @@ final class FieldNameCheck extends DelegatingDeserializer {
             }
         }
         return bean;
+    }
+
+    /** Refuses two names of one property, unless {@code derived} shows equal values. Jackson would keep the last value. */
+    private void checkAlternativeNames(FieldTracker parser, BeanFields declared, @Nullable DerivedFields derived)
+            throws IOException {
+        if (!declared.hasAlternativeNames()) {
+            return;
+        }
+        Map<String, String> firstNames = new HashMap<>();
+        for (String name : parser.getClosedObjectNames()) {
+            SettableBeanProperty property = ((BeanDeserializerBase) _delegatee).findProperty(name);
+            // A class must read what it writes, even if another getter has the name of an alias.
+            if (property == null
+                    || (!name.equals(property.getName())
+                            && declared.writtenNames().contains(name))) {
+                continue;
+            }
+            String firstName = firstNames.putIfAbsent(property.getName(), name);
+            if (firstName != null
+                    && !firstName.equals(name)
+                    && (derived == null || !derived.hasEqualValues(firstName, name))) {
+                throw new RefusedValueException(
+                        parser, "the fields '%s' and '%s' %s".formatted(firstName, name, CONFLICTING_VALUES));
+            }
+        }
     }
 
     /** Returns null for an unwrapped object that lacks all of its fields, if its constructor needs one of them. */

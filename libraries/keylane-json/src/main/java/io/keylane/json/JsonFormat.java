@@ -186,7 +186,9 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         try {
             return readValue(objectReader, reader);
         } catch (MalformedBytesException refusal) {
-            if (!String.valueOf(refusal.getMessage()).endsWith(FieldNameCheck.MISSING_VALUE)) {
+            String message = String.valueOf(refusal.getMessage());
+            if (!message.endsWith(FieldNameCheck.MISSING_VALUE)
+                    && !message.endsWith(FieldNameCheck.CONFLICTING_VALUES)) {
                 throw refusal;
             }
             return readValue(DerivedFields.enableProbes(objectReader), sameBytes);

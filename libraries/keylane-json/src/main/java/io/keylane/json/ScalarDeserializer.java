@@ -128,15 +128,24 @@ final class ScalarDeserializer extends DelegatingDeserializer {
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+        return _delegatee.deserialize(checkInput(parser, context), context);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context, Object mergedValue)
+            throws IOException {
+        return super.deserialize(checkInput(parser, context), context, mergedValue);
+    }
+
+    /** Returns the parser to read with. */
+    private JsonParser checkInput(JsonParser parser, DeserializationContext context) throws IOException {
         // Stored state has whatever the mapper wrote.
         if (StoredJsonDecoder.isStored(context)) {
-            return _delegatee.deserialize(parser, context);
+            return parser;
         }
         checkToken(parser, scalarClass, declaresType);
-        return _delegatee.deserialize(
-                mayChangeValue || parser.isExpectedStartArrayToken()
-                        ? new ExactParser(parser, scalarClass, declaresType)
-                        : parser,
-                context);
+        return mayChangeValue || parser.isExpectedStartArrayToken()
+                ? new ExactParser(parser, scalarClass, declaresType)
+                : parser;
     }
 }

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import java.io.IOException;
+import java.util.IllformedLocaleException;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.UUID;
@@ -40,7 +42,22 @@ final class TextDeserializer extends DelegatingDeserializer {
             throw new RefusedValueException(
                     parser, "the value is not a valid " + handledType().getSimpleName());
         }
-        return value;
+        return isText && value instanceof Locale locale ? correctLocale(locale, parser.getText()) : value;
+    }
+
+    /** Jackson reads the script of a language tag as the country of {@code locale}, and an extension as its variant. */
+    static Locale correctLocale(Locale locale, String text) {
+        if (locale.toString().equals(text)) {
+            return locale;
+        }
+        try {
+            Locale tagged = new Locale.Builder()
+                    .setLanguageTag(text.strip().replace('_', '-'))
+                    .build();
+            return tagged.getScript().isEmpty() && !tagged.hasExtensions() ? locale : tagged;
+        } catch (IllformedLocaleException notLanguageTag) {
+            return locale;
+        }
     }
 
     /** {@link TimeZone#getTimeZone} returns GMT for any name that it does not know. */
