@@ -24,9 +24,19 @@ They returned 120 wrong values before the fix and none after it, in one run each
 **Cost.** Parsing and appending an entry of about 70 bytes took a median of 78 instead of 57 ns, in five runs each on busy cores. The effect on a job was not measured.
 A node with such an error refuses requests until it has replayed its log.
 
+## The first form, for bits in a staged segment
+
+**Cause.** The worker's checksum was verified when a segment arrived. Its entries then waited in memory for their commit, or for a repair, and the memtable gave them a valid checksum.
+
+**Fix.** `StagedSegment` has a CRC-32C of its entries. If it is wrong when they are applied, the node reads them from its log, which verifies the worker's checksum.
+
+**Test.** `WriterChecksumTest.appliesLoggedEntriesInsteadOfThoseThatChangedBeforeTheirCommit` reads the wrong value without the check. No bit was flipped in a real process.
+
+**Cost.** Two more CRC passes over each segment's entries. Not measured.
+
 ## Open: the first form, for bits elsewhere
 
-No checksum covers a segment while it waits in memory for its commit, a memtable's key order, or a block between its assembly and its checksum.
+No checksum covers a memtable's key order, a block between its assembly and its checksum, or entries in the moment between the verification of one checksum and the computation of the next.
 The error spreads at the first copy, when the faulty replica is the only one in service. Three ways to prevent that were examined.
 
 - **Copy no single source (tried, failed).** `SourceVerification` returned `NO_MAJORITY` instead of `UNVERIFIED`. The expected failure then ends without a quorum instead of with wrong entries,

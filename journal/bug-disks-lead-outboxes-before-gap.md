@@ -21,6 +21,6 @@ The same reading asked about this. The answers are from the code and `WriterChec
 | Before the node logs the segment | `JobReplica.appendSegments` checks the worker's checksum, and acknowledges nothing. |
 | Between that check and the log's write | The replay and each `LogReader` check it again, so the record is neither copied nor published. That replica's copy is lost, and repaired. |
 | In an outbox on its way to a peer or a worker | `LogClient` and `PageReader` refuse it. |
-| In entries that wait in memory for their commit | They reach this node's store. A peer refuses the resulting run, and the scrub repairs the shard. Until then, a read can be wrong. |
+| In entries that wait in memory for their commit | They reached this node's store. Now the node reads them from its log instead. |
 
-The last row is the README's known issue of reads from one replica. Once applied, the entries have [the memtable's checksum](bug-disks-1-outages-spread-wrong-values.md).
+[disks-1](bug-disks-1-outages-spread-wrong-values.md) describes that fix, and the checksum that the entries have once they are applied.

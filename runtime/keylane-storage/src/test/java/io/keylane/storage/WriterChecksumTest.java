@@ -11,6 +11,8 @@ import io.keylane.storage.log.LogFaults;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,36 @@ final class WriterChecksumTest {
 
         assertThat(job.probe.getAcknowledgedShards("a", checkpoint).stream()).containsExactly(1);
         assertThat(job.probe.isReportedMissing("a", checkpoint, INITIAL)).isTrue();
+    }
+
+    @Test
+    void appliesLoggedEntriesInsteadOfThoseThatChangedBeforeTheirCommit() throws ReflectiveOperationException {
+        job.maxWriteCount = 100;
+        job.stageEpoch();
+        cluster.runFor(200);
+        byte[] entries = getStagedEntries("a");
+        assertThat(new String(entries, ISO_8859_1)).contains("value");
+        flipBit(entries, "value");
+
+        assertThat(job.tryCommit(StorageCluster.TIMEOUT)).isTrue();
+        cluster.cutPower("b");
+        cluster.cutPower("c");
+
+        job.verifyNode("a");
+        assertThat(cluster.getCount("a", "corruptions")).isOne();
+    }
+
+    /** Returns the node's own array of the first uncommitted segment of shard 0. */
+    private byte[] getStagedEntries(String nodeName) throws ReflectiveOperationException {
+        var jobs = (Map<?, ?>) readField(readField(cluster.nodes.get(nodeName), "service"), "jobs");
+        ShardReplica shard = ((HostedJob) jobs.get(1)).replica.findShard(0);
+        return (byte[]) readField(((Deque<?>) readField(shard, "staged")).getFirst(), "entries");
+    }
+
+    private static Object readField(Object owner, String fieldName) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(fieldName);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 
     private static SegmentBatch changeField(SegmentBatch batch, String field) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies one job's committed segments to the store, in log order and one batch at a time.
@@ -25,6 +27,7 @@ import java.util.function.Consumer;
  * <p>Thread ownership: the main loop, except {@link #applyBatch}. Nothing is applied before {@link #start}.
  */
 public final class SegmentApplier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentApplier.class);
     private static final long MAX_BATCH_BYTES = 8 << 20;
     private static final int PREFETCH_SHARD_COUNT = 32;
 
@@ -197,6 +200,15 @@ public final class SegmentApplier {
     private boolean tryApplySegment(StagedSegment segment, LogReader reader) {
         long storeShard = segment.shard().getStoreShard();
         byte[] entries = segment.entries();
+        if (!segment.isIntact()) {
+            context.getMetrics().corruptions.increment();
+            LOGGER.warn(
+                    "The entries of shard={} for checkpoint={} have changed in memory; reading them from {}",
+                    segment.shard().getIndex(),
+                    segment.position().checkpoint(),
+                    segment.logEntry().getFileName());
+            entries = null;
+        }
         if (entries == null && segment.earlierParts().isEmpty()) {
             Segment logged =
                     reader.readSegment(segment.logEntry(), segment.shard().getIndex());
