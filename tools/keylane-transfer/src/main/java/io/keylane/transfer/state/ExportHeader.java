@@ -343,10 +343,9 @@ public record ExportHeader(
     }
 
     /**
-     * Returns whether a job with {@code graph} adds an operator that must catch up, since a source is new or behind, as a
-     * removed one is.
+     * Returns whether a job with {@code graph} adds an operator whose input is behind {@code minWatermark}.
      *
-     * @throws StartupException if a source is new, and the header does not say which operators are
+     * @throws StartupException if that depends on which operators are new, and the header does not say so
      */
     public boolean isExtendedBy(JobGraph graph) {
         Map<String, Long> watermarksBySource = toPositions().stream()
@@ -363,13 +362,16 @@ public record ExportHeader(
                 }
             }
         }
-        return operators != null
-                && keyGroupCount != null
-                && graph.getOperations(Operation.Read.class).stream()
-                        .anyMatch(read -> !watermarksBySource.containsKey(read.name())
-                                || watermarksBySource.get(read.name()) < getMinWatermark())
-                && graph.getOperations(Operation.Process.class).stream()
-                        .anyMatch(process -> !listOperators().contains(process.name()));
+        if (operators == null || keyGroupCount == null) {
+            return false;
+        }
+        List<String> sources = graph.getOperations(Operation.Read.class).stream()
+                .map(Operation.Read::name)
+                .toList();
+        boolean hasNewSource = !watermarksBySource.keySet().containsAll(sources);
+        boolean hasSourceBehind = sources.stream()
+                .anyMatch(source -> watermarksBySource.getOrDefault(source, Long.MAX_VALUE) < getMinWatermark());
+        return new OperatorChanges(operators, graph).needsCatchUp(hasNewSource, hasSourceBehind, checkpoint != null);
     }
 
     /** {@code isExtended} is the result of {@link #isExtendedBy}. Returns null if the header lists no operators. */

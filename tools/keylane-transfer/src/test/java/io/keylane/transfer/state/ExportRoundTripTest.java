@@ -212,9 +212,65 @@ class ExportRoundTripTest {
         assertThatExceptionOfType(StartupException.class)
                 .isThrownBy(() -> isExtendedByJob(fields.formatted("other")))
                 .withMessageContaining("no offset for source='input'");
-        assertThat(isExtendedByJob(fields.formatted("other") + ",'operators':[{'name':'former'}]"))
+        assertThat(isExtendedByJob(fields.formatted("other") + ",'operators':[{'name':'former','is_removed':true}]"))
                 .isTrue();
         assertThat(isExtendedByJob(fields.formatted("input"))).isFalse();
+    }
+
+    @Test
+    void keepsWatermarkOfRenamedOperatorWithIdlePartition() {
+        assertThat(
+                        isExtendedByJob(
+                                "'source_offsets':[{'source':'input','partition':0,'offset':7,'watermark':10}],'operators':[{'name':'former'}]"))
+                .isFalse();
+    }
+
+    @Test
+    void refusesAddedSourceIfOperatorMayBeRenamed() {
+        assertThatExceptionOfType(StartupException.class)
+                .isThrownBy(() -> isExtendedByJob("'source_offsets':[],'operators':[{'name':'former'}]"))
+                .withMessageContaining("lists operator='former', which the job lacks, but not operator='op'");
+    }
+
+    @ParameterizedTest(name = "outputDelayMillis={0} operator={1}")
+    @CsvSource({"1000,,true", "0,,false", "1000,next,false"})
+    void restartsWatermarkForOperatorThatIsAddedAfterOutputDelay(
+            long outputDelayMillis, String listedOperator, boolean isExtended) {
+        String fields =
+                "'checkpoint':'1-5','source_offsets':[{'source':'input','partition':0,'offset':7}],'operators':[{'name':'op'}%s]"
+                        .formatted(listedOperator == null ? "" : ",{'name':'" + listedOperator + "'}");
+
+        assertThat(isExtendedByJob(fields, createChainedJob(outputDelayMillis))).isEqualTo(isExtended);
+    }
+
+    /** Expected to fail: the header of release 0.1.0 does not show that the second operator is new. */
+    @Test
+    void failsToRestartWatermarkForOperatorThatIsAddedAfterOutputDelayToExportOfFirstRelease() {
+        boolean isExtended = isExtendedByJob(
+                "'checkpoint':'1-5','source_offsets':[{'source':'input','partition':0,'offset':7}]",
+                createChainedJob(1000));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(isExtended).isTrue());
+    }
+
+    private static Job createChainedJob(long outputDelayMillis) {
+        return new Declarations() {
+            @Override
+            public void defineGraph(JobGraph graph, List<String> arguments) {
+                var serializer = Serializers.forRecord(Key.class);
+                graph.readFrom("input", this)
+                        .keyBy(key -> key, serializer, serializer)
+                        .process("op", this)
+                        .keyBy(key -> key, serializer, serializer)
+                        .process("next", new Declarations());
+            }
+
+            @Override
+            public long getOutputDelayMillis() {
+                return outputDelayMillis;
+            }
+        };
     }
 
     /** Expected to fail: the header of release 0.2.0 lists a removed operator like a declared one. */
@@ -228,11 +284,14 @@ class ExportRoundTripTest {
     }
 
     private static boolean isExtendedByJob(String headerFields) {
+        return isExtendedByJob(headerFields, new Declarations());
+    }
+
+    private static boolean isExtendedByJob(String headerFields, Job job) {
         byte[] json = ("{'key_group_count':2,'min_watermark':100," + headerFields + "}")
                 .replace('\'', '"')
                 .getBytes(UTF_8);
-        return ExportHeader.parseHeader(json, 0, json.length)
-                .isExtendedBy(JobGraph.buildGraph(new Declarations(), List.of()));
+        return ExportHeader.parseHeader(json, 0, json.length).isExtendedBy(JobGraph.buildGraph(job, List.of()));
     }
 
     @Test
@@ -547,8 +606,8 @@ class ExportRoundTripTest {
         JobGraph importingGraph = hasWindows ? createWindowGraph(Windows.createTumbling(Duration.ofSeconds(1))) : graph;
         writeFile(
                 "a",
-                "{'source_offsets':[%s],'key_group_count':1,'min_watermark':END,'operators':[{'name':'%s'}]}"
-                        .formatted(offsets, operator)
+                "{'source_offsets':[%s],'key_group_count':1,'min_watermark':END,'operators':[{'name':'%s','is_removed':%b}]}"
+                        .formatted(offsets, operator, operator.equals("former"))
                         .replace("END", Long.toString(Timer.END_OF_INPUT_MILLIS)));
 
         if (isRefused) {
