@@ -6,7 +6,7 @@
 
 **Cause.** Ratis preallocates segments of 4 MiB, so appends succeed on a full disk, but a vote needs a new file. `RatisLog` probed the disk only at its start. The leader also never reported a failure of its own.
 
-**Fix.** Each second, `DiskProbe` requires free space for two segments, and creates a file of one byte. While either fails, the coordinator is not ready, `status` is Degraded and names it,
+**Fix.** Each second, `DiskProbe` requires free space for a segment and a vote, and creates a file of one byte. While either fails, the coordinator is not ready, `status` is Degraded and names it,
 `cluster restart` waits, and no leadership is transferred to it. The status includes the leader's own failure. A leader with a full disk keeps leading, because it could not record its vote for a successor.
 
 **Rejected.** Writing a whole segment, as the probe at the start does: that is 4 MiB per second, and takes the last free space just when an election may need it.

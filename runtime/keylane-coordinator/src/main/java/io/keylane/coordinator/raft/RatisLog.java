@@ -41,6 +41,10 @@ import org.slf4j.LoggerFactory;
 /** The replicated log on Apache Ratis. Call {@link #start} on the main loop, then {@link #open} on another thread. */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+
+    /** Covers the file system blocks of the files that record a vote. */
+    private static final int VOTE_BYTES = 64 << 10;
+
     private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
     private static final List<Class<? extends Throwable>> ACCESS_FAILURE_TYPES = List.of(
             FileSystemException.class,
@@ -90,8 +94,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         this.guard = new RestartGuard(peerNames);
         this.diskStall = new DiskStallDetector(settings.electionTimeout().multipliedBy(3), System::nanoTime);
         this.probeFile = directory.resolveSibling(directory.getFileName() + "-probe");
-        // A new term preallocates a segment. As much again is left for the vote and a snapshot.
-        this.diskProbe = new DiskProbe(probeFile, 2 * settings.segmentBytes());
+        // A new term preallocates a segment. A larger margin would deny the leadership to followers that can take it.
+        this.diskProbe = new DiskProbe(probeFile, settings.segmentBytes() + VOTE_BYTES);
     }
 
     @Override
