@@ -396,8 +396,14 @@ public record ExportHeader(
     /**
      * A checkpoint's cleanup watermark exceeds its operator's watermark by at most 1 ms, within the timers of one time. A
      * higher one is from before the header's watermark was lowered, and would close windows that are open again.
+     * If a source is still that far, only the key groups were merged at their lowest watermark, and the windows stay closed.
      */
     private EventTimeState removeStaleCleanupWatermarks(EventTimeState state) {
+        long sourceWatermark = toPositions().stream()
+                .filter(position -> !position.hasEnded())
+                .mapToLong(SourcePosition::watermark)
+                .max()
+                .orElse(Long.MIN_VALUE);
         List<EventTimeState.OperatorEntry> entries = new ArrayList<>();
         for (EventTimeState.OperatorEntry entry : state.operators()) {
             long[] watermarks = entry.keyGroupWatermarks().clone();
@@ -407,7 +413,10 @@ public record ExportHeader(
                         watermarks,
                         keyGroup -> isStaleTimerTime(
                                         watermarks[keyGroup],
-                                        state.getEffectiveWatermark(entry.operator(), keyGroup, headerWatermarks))
+                                        Math.max(
+                                                sourceWatermark,
+                                                state.getEffectiveWatermark(
+                                                        entry.operator(), keyGroup, headerWatermarks)))
                                 ? Long.MIN_VALUE
                                 : watermarks[keyGroup]);
             }

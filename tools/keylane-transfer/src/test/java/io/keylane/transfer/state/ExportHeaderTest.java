@@ -82,6 +82,17 @@ class ExportHeaderTest {
         }
     }
 
+    @ParameterizedTest(name = "sourceWatermark={0}")
+    @CsvSource({"1000,true", "50,false", Timer.END_OF_INPUT_MILLIS + ",false"})
+    void keepsCleanupWatermarkOfMergedKeyGroups(long sourceWatermark, boolean isKept) {
+        ExportHeader header = parseHeader("""
+                {"source_offsets":[{"source":"input","partition":0,"identity":"a","offset":7,"watermark":%d}],
+                "key_group_count":2,"min_watermark":50,"operators":[{"name":"op","cleanup_watermarks":[1000]}]}""".formatted(sourceWatermark));
+
+        assertThat(header.toEventTime(false).getWatermark("op", EventTimeState.Kind.CLEANUP, 1))
+                .isEqualTo(isKept ? 1000 : Long.MIN_VALUE);
+    }
+
     @Test
     void keepsWatermarksOfOperatorThatWasDeclaredAgain() throws IOException {
         EventTimeState eventTime = EventTimeState.INITIAL
