@@ -229,7 +229,7 @@ public record ExportHeader(
         } else if ((fieldName.contains("watermark") || fieldName.equals("expiry_limit"))
                 && !node.isLong()
                 && Math.abs(node.doubleValue()) == 0x1p63) {
-            return LongNode.valueOf(node.doubleValue() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
+            return LongNode.valueOf(node.doubleValue() < 0 ? Long.MIN_VALUE : Timer.END_OF_INPUT_MILLIS);
         }
         return node;
     }

@@ -513,8 +513,12 @@ class ExportRoundTripTest {
     @ParameterizedTest
     @ValueSource(strings = {"9223372036854776000", "9223372036854775808", "9.223372036854776e+18"})
     void readsTimeLimitsThatWereRoundedToDoubles(String limit) {
-        assertThat(parseHeaderWithTimes("-" + limit, limit))
-                .isEqualTo(parseHeaderWithTimes(Long.toString(Long.MIN_VALUE), Long.toString(Long.MAX_VALUE)));
+        ExportHeader header = parseHeaderWithTimes("-" + limit, limit);
+
+        assertThat(header)
+                .isEqualTo(
+                        parseHeaderWithTimes(Long.toString(Long.MIN_VALUE), Long.toString(Timer.END_OF_INPUT_MILLIS)));
+        assertThat(header.toPositions().get(0).hasEnded()).isTrue();
         assertThatThrownBy(() -> parseHeaderWithTimes("0", "9223372036854780000"))
                 .hasMessageContaining("header is malformed");
         assertThatThrownBy(() -> parseHeaderWithTimes("0.5", limit)).hasMessageContaining("header is malformed");
