@@ -18,8 +18,14 @@ import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.keylane.api.function.FailureAttribution;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +57,7 @@ final class DerivedFields {
     private final DeserializationContext context;
 
     /** The fields of the object, and its end. */
-    private final TokenBuffer tokens;
+    private TokenBuffer tokens;
 
     /** Consumes the object. {@code parser} is at its start, at one of its field names, or at its end. */
     DerivedFields(JsonDeserializer<?> deserializer, JsonParser parser, DeserializationContext context)
@@ -84,26 +90,62 @@ final class DerivedFields {
         return tokens.asParserOnFirstToken();
     }
 
-    /** Returns whether two fields of the object have the same tokens. */
-    boolean hasEqualValues(String firstName, String secondName) throws IOException {
-        return listValueTokens(firstName).equals(listValueTokens(secondName));
+    /** Returns the fields that {@code nameFilter} accepts, in input order. A null is {@link JsonToken#VALUE_NULL}. */
+    Map<String, Object> readCanonicalValues(Predicate<String> nameFilter) throws IOException {
+        Map<String, Object> values = new LinkedHashMap<>();
+        JsonParser fields = createParser();
+        while (fields.nextToken() == JsonToken.FIELD_NAME) {
+            String name = fields.currentName();
+            fields.nextToken();
+            if (nameFilter.test(name)) {
+                values.put(name, readCanonicalValue(fields));
+            } else {
+                fields.skipChildren();
+            }
+        }
+        return values;
     }
 
-    private List<String> listValueTokens(String name) throws IOException {
-        JsonParser fields = createParser();
-        while (fields.nextToken() == JsonToken.FIELD_NAME
-                && !fields.currentName().equals(name)) {
-            fields.nextToken();
-            fields.skipChildren();
+    /** Returns a value whose equality ignores the order of fields and the notation of numbers. */
+    private static Object readCanonicalValue(JsonParser parser) throws IOException {
+        JsonToken token = parser.currentToken();
+        if (token == JsonToken.START_OBJECT) {
+            Map<String, Object> fields = new HashMap<>();
+            while (parser.nextToken() == JsonToken.FIELD_NAME) {
+                String name = parser.currentName();
+                parser.nextToken();
+                fields.put(name, readCanonicalValue(parser));
+            }
+            return fields;
+        } else if (token == JsonToken.START_ARRAY) {
+            List<Object> elements = new ArrayList<>();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                elements.add(readCanonicalValue(parser));
+            }
+            return elements;
+        } else if (token.isNumeric()) {
+            try {
+                return new BigDecimal(parser.getText()).stripTrailingZeros();
+            } catch (NumberFormatException | ArithmeticException outOfRange) {
+                return List.of(token, parser.getText());
+            }
         }
-        List<String> valueTokens = new ArrayList<>();
-        int depth = 0;
-        do {
-            JsonToken token = fields.nextToken();
-            valueTokens.add(token + " " + fields.getText());
-            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-        } while (depth > 0);
-        return valueTokens;
+        return token == JsonToken.VALUE_STRING ? parser.getText() : token;
+    }
+
+    void removeFields(Set<String> names) throws IOException {
+        JsonParser fields = createParser();
+        tokens = context.bufferForInputBuffering(fields);
+        tokens.writeStartObject();
+        while (fields.nextToken() == JsonToken.FIELD_NAME) {
+            if (names.contains(fields.currentName())) {
+                fields.nextToken();
+                fields.skipChildren();
+            } else {
+                tokens.copyCurrentStructure(fields);
+            }
+        }
+        tokens.writeEndObject();
     }
 
     /** Returns whether {@code accessor}, which reads {@code property} of {@code bean}, is independent of its initial value. */

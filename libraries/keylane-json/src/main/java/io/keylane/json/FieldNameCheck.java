@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.ValueInstantiator;
+import com.fasterxml.jackson.databind.deser.impl.NullsConstantProvider;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
@@ -22,8 +23,11 @@ import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,9 @@ final class FieldNameCheck extends DelegatingDeserializer {
     static final String MISSING_VALUE = "the value is missing or null";
 
     static final String CONFLICTING_VALUES = "name one property, and have different values";
+
+    /** Jackson's error for a constructor's parameter that occurs again after it has called the constructor. */
+    static final String REPEATED_PARAMETER = "No fallback setter/field defined for creator property";
 
     private static final long serialVersionUID = 1;
 
@@ -210,6 +217,9 @@ final class FieldNameCheck extends DelegatingDeserializer {
                         && (!declared.mandatoryProperties().isEmpty() || declared.hasAlternativeNames())
                 ? new DerivedFields(_delegatee, source, context)
                 : null;
+        if (derived != null && declared.hasAlternativeNames()) {
+            removeRedundantFields(source, declared, derived);
+        }
         FieldTracker parser = FieldTracker.wrapParser(derived == null ? source : derived.createParser());
         int outerCount = getIgnoredNames(context).size();
         int outerPartCount = UnwrappedFields.getPendingParts(context).size();
@@ -229,7 +239,7 @@ final class FieldNameCheck extends DelegatingDeserializer {
             }
         }
         if (isComplete && !StoredJsonDecoder.isStored(context)) {
-            checkAlternativeNames(parser, declared, derived);
+            checkAlternativeNames(parser, declared);
             checkUnwrappedParts(parser, declared, outerPartCount, context);
         }
         // Jackson writes no field for an unwrapped object that is null.
@@ -246,29 +256,62 @@ final class FieldNameCheck extends DelegatingDeserializer {
         return bean;
     }
 
-    /** Refuses two names of one property, unless {@code derived} shows equal values. Jackson would keep the last value. */
-    private void checkAlternativeNames(FieldTracker parser, BeanFields declared, @Nullable DerivedFields derived)
-            throws IOException {
+    /** Refuses two names of one property, so that the input is read again with {@link #removeRedundantFields}. */
+    private void checkAlternativeNames(FieldTracker parser, BeanFields declared) throws IOException {
         if (!declared.hasAlternativeNames()) {
             return;
         }
         Map<String, String> firstNames = new HashMap<>();
         for (String name : parser.getClosedObjectNames()) {
-            SettableBeanProperty property = ((BeanDeserializerBase) _delegatee).findProperty(name);
-            // A class must read what it writes, even if another getter has the name of an alias.
-            if (property == null
-                    || (!name.equals(property.getName())
-                            && declared.writtenNames().contains(name))) {
-                continue;
-            }
-            String firstName = firstNames.putIfAbsent(property.getName(), name);
-            if (firstName != null
-                    && !firstName.equals(name)
-                    && (derived == null || !derived.hasEqualValues(firstName, name))) {
-                throw new RefusedValueException(
-                        parser, "the fields '%s' and '%s' %s".formatted(firstName, name, CONFLICTING_VALUES));
+            SettableBeanProperty property = findBoundProperty(name, declared);
+            String firstName = property == null ? null : firstNames.putIfAbsent(property.getName(), name);
+            if (firstName != null && !firstName.equals(name)) {
+                throw createConflictError(parser, firstName, name);
             }
         }
+    }
+
+    /** Leaves one field per property in {@code derived}, the last as in Jackson, unless that would discard a value. */
+    private void removeRedundantFields(JsonParser parser, BeanFields declared, DerivedFields derived)
+            throws IOException {
+        Map<String, Object> values = derived.readCanonicalValues(name -> findBoundProperty(name, declared) != null);
+        Map<String, String> retainedNames = new HashMap<>();
+        Set<String> redundantNames = new HashSet<>();
+        for (Map.Entry<String, Object> field : values.entrySet()) {
+            SettableBeanProperty property = Objects.requireNonNull(findBoundProperty(field.getKey(), declared));
+            String previousName = retainedNames.putIfAbsent(property.getName(), field.getKey());
+            if (previousName == null) {
+                continue;
+            }
+            Object previousValue = values.get(previousName);
+            if (JsonToken.VALUE_NULL.equals(previousValue) || field.getValue().equals(previousValue)) {
+                redundantNames.add(previousName);
+                retainedNames.put(property.getName(), field.getKey());
+            } else if (JsonToken.VALUE_NULL.equals(field.getValue())
+                    && NullsConstantProvider.isSkipper(property.getNullValueProvider())) {
+                redundantNames.add(field.getKey());
+            } else {
+                throw createConflictError(parser, previousName, field.getKey());
+            }
+        }
+        if (!redundantNames.isEmpty()) {
+            derived.removeFields(redundantNames);
+        }
+    }
+
+    private @Nullable SettableBeanProperty findBoundProperty(String name, BeanFields declared) {
+        SettableBeanProperty property = ((BeanDeserializerBase) _delegatee).findProperty(name);
+        // A class must read what it writes, even if another getter has the name of an alias.
+        return property == null
+                        || (!name.equals(property.getName())
+                                && declared.writtenNames().contains(name))
+                ? null
+                : property;
+    }
+
+    private static RefusedValueException createConflictError(JsonParser parser, String firstName, String secondName) {
+        return new RefusedValueException(
+                parser, "the fields '%s' and '%s' %s".formatted(firstName, secondName, CONFLICTING_VALUES));
     }
 
     /** Returns null for an unwrapped object that lacks all of its fields, if its constructor needs one of them. */

@@ -188,7 +188,8 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         } catch (MalformedBytesException refusal) {
             String message = String.valueOf(refusal.getMessage());
             if (!message.endsWith(FieldNameCheck.MISSING_VALUE)
-                    && !message.endsWith(FieldNameCheck.CONFLICTING_VALUES)) {
+                    && !message.endsWith(FieldNameCheck.CONFLICTING_VALUES)
+                    && !message.contains(FieldNameCheck.REPEATED_PARAMETER)) {
                 throw refusal;
             }
             return readValue(DerivedFields.enableProbes(objectReader), sameBytes);

@@ -106,7 +106,9 @@ final class MapKeyCheck extends DelegatingDeserializer {
                     && !text.equals(key.toString())) {
                 ExactParser.checkDigits(parser, text, (Number) key);
             }
-            return key instanceof Locale locale ? TextDeserializer.correctLocale(locale, text) : key;
+            return key instanceof Locale locale && !StoredJsonDecoder.isStored(context)
+                    ? TextDeserializer.correctLocale(locale, text, context)
+                    : key;
         }
     }
 }

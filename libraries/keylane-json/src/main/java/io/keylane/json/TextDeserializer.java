@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.IllformedLocaleException;
 import java.util.Locale;
@@ -42,22 +43,44 @@ final class TextDeserializer extends DelegatingDeserializer {
             throw new RefusedValueException(
                     parser, "the value is not a valid " + handledType().getSimpleName());
         }
-        return isText && value instanceof Locale locale ? correctLocale(locale, parser.getText()) : value;
+        return isText && value instanceof Locale locale ? correctLocale(locale, parser.getText(), context) : value;
     }
 
-    /** Jackson reads the script of a language tag as the country of {@code locale}, and an extension as its variant. */
-    static Locale correctLocale(Locale locale, String text) {
+    /**
+     * Jackson reads the script or variant of a language tag as the country of {@code locale}, and an extension as its
+     * variant. A tag is refused if its locale would change between operators or in state, which use {@link Locale#toString}.
+     */
+    static Locale correctLocale(Locale locale, String text, DeserializationContext context) throws IOException {
         if (locale.toString().equals(text)) {
             return locale;
         }
+        Locale tagged;
         try {
-            Locale tagged = new Locale.Builder()
+            tagged = new Locale.Builder()
                     .setLanguageTag(text.strip().replace('_', '-'))
                     .build();
-            return tagged.getScript().isEmpty() && !tagged.hasExtensions() ? locale : tagged;
         } catch (IllformedLocaleException notLanguageTag) {
             return locale;
         }
+        boolean hasVariantAsCountry = text.contains("-")
+                && tagged.getCountry().isEmpty()
+                && !tagged.getVariant().isEmpty();
+        if (tagged.getScript().isEmpty() && !tagged.hasExtensions() && !hasVariantAsCountry) {
+            return locale;
+        } else if (!canReadBack(tagged, context)) {
+            throw new RefusedValueException(
+                    context.getParser(),
+                    "the language tag cannot be read back from the text of Locale.toString; use String");
+        }
+        return tagged;
+    }
+
+    private static boolean canReadBack(Locale locale, DeserializationContext context) throws IOException {
+        TokenBuffer written = context.bufferForInputBuffering();
+        written.writeString(locale.toString());
+        return !locale.toString().isEmpty()
+                && locale.equals(FromStringDeserializer.findDeserializer(Locale.class)
+                        .deserialize(written.asParserOnFirstToken(), context));
     }
 
     /** {@link TimeZone#getTimeZone} returns GMT for any name that it does not know. */

@@ -9,10 +9,14 @@ import com.fasterxml.jackson.annotation.JsonFormat.Feature;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonMerge;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializer;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -56,6 +60,20 @@ class AnnotatedInputTest {
 
         public Refund refund;
 
+        @JsonAlias("r")
+        public BigDecimal ratio;
+
+        @JsonAlias("addr")
+        public Map<String, Object> address;
+
+        @JsonAlias("comment")
+        @JsonSetter(nulls = Nulls.SKIP)
+        public String note;
+
+        @JsonMerge
+        @JsonAlias("labels")
+        public List<String> tags = new ArrayList<>();
+
         @com.fasterxml.jackson.annotation.JsonFormat(with = Feature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
         public Limits anyCase;
 
@@ -87,6 +105,12 @@ class AnnotatedInputTest {
             {"refund":{"sum":1,"amount":2,"card":"a"}}               | different values
             {"refund":{"sum":1,"cents":1,"card":"a"},"rate":1.000000000000000001} | cannot hold
             {"anyCase":{"dailyCents":1,"DAILYCENTS":2,"weeklyCents":3}} | different values
+            {"refund":{"card":"a","sum":1,"cents":2}}                | different values
+            {"refund":{"sum":1,"amount":null,"cents":2,"card":"a"}}  | different values
+            {"r":1,"ratio":1.000000000000000001}                     | different values
+            {"addr":{"a":[1,2]},"address":{"a":[2,1]}}               | different values
+            {"addr":{"a":1},"address":{"a":"1"}}                     | different values
+            {"addr":{"a":1},"address":{"a":1,"b":1}}                 | different values
             {"limits":{"dailyCnets":500}}                            | seems to replace it
             {"limitsById":{"1":{"dailyCnets":500}}}                  | seems to replace it
             {"limits":500}                                           | not a valid Limits
@@ -107,6 +131,13 @@ class AnnotatedInputTest {
             {"amount":12}                             | "amountCents":12
             {"amountCents":12,"amount":12,"rate":0.1} | "amountCents":12
             {"refund":{"sum":1,"cents":1,"card":"a"}} | "refund":{"cents":1,"card":"a"}
+            {"refund":{"card":"a","sum":1,"cents":1}} | "refund":{"cents":1,"card":"a"}
+            {"refund":{"card":"a","sum":1,"cents":1,"amount":1}} | "refund":{"cents":1,"card":"a"}
+            {"r":1,"ratio":1.0}                       | "ratio":1.0
+            {"addr":{"a":[1e1],"b":2},"address":{"b":2,"a":[10]}} | "address":{"a":[10],"b":2}
+            {"amount":null,"amountCents":1}           | "amountCents":1
+            {"note":"a","comment":null}               | "note":"a"
+            {"tags":["a"],"labels":["a"]}             | "tags":["a"]
             {"limits":{"dailyCents":500}}             | "limits":{"dailyCents":500,"weeklyCents":7}
             {"ratios":[0.1]}                          | "ratios":[1.0,0.1]
             {"limitsById":{"1":{"dailyCents":2}}}     | {"1":{"dailyCents":2,"weeklyCents":7}}
@@ -129,6 +160,10 @@ class AnnotatedInputTest {
                 "zh-Hant",
                 "th-TH-u-nu-thai",
                 "sr-Latn-RS-u-nu-latn",
+                "de-u-co-phonebk",
+                "en-US-x-foo",
+                "ca-valencia",
+                "ca-ES-valencia",
                 "en-US",
                 "zh_TW",
                 "de"
@@ -143,5 +178,33 @@ class AnnotatedInputTest {
                 .isEqualTo(new Locales(locale, Map.of(locale, "a")));
         assertThat(stored.fromBytes(stored.toBytes(expected))).isEqualTo(expected);
         assertThat(format.fromBytes(format.toBytes(expected))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"und-Latn", "und-Cyrl", "x-foo", "en-US-u-ca-gregory-x-foo"})
+    void refusesLanguageTagThatCannotBeReadBack(String tag) {
+        var format = JsonFormat.forClass(Locales.class);
+
+        for (String json : List.of("{\"locale\":\"" + tag + "\"}", "{\"names\":{\"" + tag + "\":\"a\"}}")) {
+            assertThatThrownBy(() -> format.fromJson(json))
+                    .isInstanceOf(MalformedBytesException.class)
+                    .hasMessageContaining("Locale.toString");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"und_LATN,und,LATN", "und-latn,und,LATN", "ca_VALENCIA,ca,VALENCIA", "ca-valencia,ca,VALENCIA"})
+    void readsStoredLocaleWithoutCorrection(String text, String language, String country) {
+        var format = JsonFormat.forClass(Locales.class);
+        byte[] bytes = "{\"locale\":\"%s\",\"names\":{\"%s\":\"a\"}}"
+                .formatted(text, text)
+                .getBytes(StandardCharsets.UTF_8);
+        var locale = new Locale(language, country);
+        var expected = new Locales(locale, Map.of(locale, "a"));
+
+        assertThat(format.withFormatHistory(List.of(format.getValueFormat())).fromBytes(bytes))
+                .isEqualTo(expected);
+        assertThat(format.withStoredKeyFormat(format.getKeyFormat()).fromBytes(bytes))
+                .isEqualTo(expected);
     }
 }
