@@ -133,16 +133,20 @@ public record EventTimeState(
                 : imported;
     }
 
-    /** Returns this state without a watermark above {@code maxWatermark}. Later windows are open again. */
-    public EventTimeState lowerWatermarks(long maxWatermark) {
+    /**
+     * Returns this state without a watermark above {@code maxWatermark} minus its operator's input delay in {@code catalog}.
+     * Later windows are open again.
+     */
+    public EventTimeState lowerWatermarks(long maxWatermark, StateCatalog catalog) {
         List<OperatorEntry> entries = new ArrayList<>();
         for (OperatorEntry entry : operators) {
-            long replacement = entry.kind == Kind.CLEANUP ? Long.MIN_VALUE : maxWatermark;
+            long inputWatermark = catalog.computeInputWatermark(entry.operator, maxWatermark);
+            long replacement = entry.kind == Kind.CLEANUP ? Long.MIN_VALUE : inputWatermark;
             entries.add(new OperatorEntry(
                     entry.operator,
                     entry.kind,
                     Arrays.stream(entry.keyGroupWatermarks)
-                            .map(watermark -> watermark > maxWatermark ? replacement : watermark)
+                            .map(watermark -> watermark > inputWatermark ? replacement : watermark)
                             .toArray()));
         }
         return new EventTimeState(

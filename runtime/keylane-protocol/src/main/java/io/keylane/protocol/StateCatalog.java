@@ -46,6 +46,26 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
         return schemas.stream().map(StateSchema::operator).distinct().toList();
     }
 
+    /** Returns the operators that are not removed. */
+    public List<String> listDeclaredOperators() {
+        return selectStates(schemas).stream()
+                .map(StateSchema::operator)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the watermark that reaches {@code operator} if the sources have {@code sourceWatermark}. */
+    public long computeInputWatermark(String operator, long sourceWatermark) {
+        OperatorTiming timing = findTiming(operator);
+        return OperatorTiming.subtractDelay(sourceWatermark, timing == null ? 0 : timing.inputDelayMillis());
+    }
+
+    @Nullable
+    OperatorTiming findTiming(String operator) {
+        int stateId = findStateId(schemas, operator, "");
+        return stateId < 0 ? null : schemas.get(stateId).timing();
+    }
+
     /** Returns the serializer that reads and writes the stored values of a state, given the declared one. */
     public <V> Serializer<V> bindSerializer(int stateId, Serializer<V> declared) {
         return declared.withFormatHistory(valueFormats.get(stateId));

@@ -1,6 +1,7 @@
 package io.keylane.protocol;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.ListState;
@@ -8,6 +9,7 @@ import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes one state of a keyed operator, or the operator's timers.
@@ -18,6 +20,7 @@ import java.util.List;
  * @param ttlMillis as {@link State#getTtlMillis}; 0 if release 0.1.0 stored the schema
  * @param isRemoved in a catalog, whether the job no longer declares the state; among a job's declarations, it marks the
  *     confirmation that the source, operator or state named by {@code operator} may be missing
+ * @param timing only for {@link Kind#TIMERS}; null if release 0.2.0 or earlier stored the schema
  */
 public record StateSchema(
         String operator,
@@ -27,7 +30,21 @@ public record StateSchema(
         String mapKeyFormat,
         String valueFormat,
         long ttlMillis,
-        boolean isRemoved) {
+        boolean isRemoved,
+        @Nullable OperatorTiming timing) {
+    /** Creates a schema without {@code timing}. */
+    public StateSchema(
+            String operator,
+            String state,
+            Kind kind,
+            String keyFormat,
+            String mapKeyFormat,
+            String valueFormat,
+            long ttlMillis,
+            boolean isRemoved) {
+        this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, null);
+    }
+
     /** Creates the schema of timers, or of a state without a time to live. */
     public StateSchema(
             String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat) {
@@ -47,9 +64,21 @@ public record StateSchema(
     /** Returns the schemas of all keyed operators of {@code graph}, and its confirmed removals. */
     public static List<StateSchema> describeGraph(JobGraph graph) {
         List<StateSchema> schemas = new ArrayList<>();
-        for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
+        for (GraphNode node : graph.getNodes()) {
+            if (!(node.operation() instanceof Operation.Process<?, ?, ?> process)) {
+                continue;
+            }
             String keyFormat = process.keySerializer().getKeyFormat();
-            schemas.add(new StateSchema(process.name(), "", Kind.TIMERS, keyFormat, "", ""));
+            schemas.add(new StateSchema(
+                    process.name(),
+                    "",
+                    Kind.TIMERS,
+                    keyFormat,
+                    "",
+                    "",
+                    State.NO_EXPIRY,
+                    false,
+                    OperatorTiming.describeOperator(graph, node)));
             for (State<?> state : process.states()) {
                 String mapKeyFormat = state instanceof CollectionState<?, ?> collection
                         ? collection.getKeySerializer().getKeyFormat()
@@ -75,11 +104,12 @@ public record StateSchema(
     }
 
     public StateSchema withKeyFormats(String newKeyFormat, String newMapKeyFormat) {
-        return new StateSchema(operator, state, kind, newKeyFormat, newMapKeyFormat, valueFormat, ttlMillis, isRemoved);
+        return new StateSchema(
+                operator, state, kind, newKeyFormat, newMapKeyFormat, valueFormat, ttlMillis, isRemoved, timing);
     }
 
     StateSchema markRemoved() {
-        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true);
+        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing);
     }
 
     /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */

@@ -38,7 +38,7 @@ class WatermarkScenarioTest {
             ValueState.declare("last-time", Serializers.LONG).withTtl(Duration.ofSeconds(1), time -> time);
     private static final long WRONG_TIME_MILLIS = 1_000_000;
 
-    private static final class LastTime implements KeyedFunction<String, Event, String> {
+    private static class LastTime implements KeyedFunction<String, Event, String> {
         @Override
         public List<State<?>> getStates() {
             return List.of(LAST_TIME);
@@ -133,6 +133,51 @@ class WatermarkScenarioTest {
         sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
 
         assertThat(cluster.getOutputs()).filteredOn("key 1"::equals).hasSize(2);
+    }
+
+    /** The first window accepts the record at 1500 within its lateness, and the second one must accept the result. */
+    @Test
+    void lowersWatermarkOfChainedWindowByOutputDelay() {
+        startChainedWindowWorker();
+        sendEvent(new Event("early", WRONG_TIME_MILLIS, ""));
+
+        lowerWatermark(5000);
+        sendEvent(new Event("key", 1500, ""));
+        sendEvent(new Event("other", 2 * WRONG_TIME_MILLIS, ""));
+
+        assertThat(cluster.getOutputs()).contains("key 1");
+    }
+
+    @Test
+    void addsResultAtEndOfChainedWindowThatFiredBeforeWatermarkWasLowered() {
+        startChainedWindowWorker();
+        sendEvent(new Event("key", 1500, ""));
+        sendEvent(new Event("early", WRONG_TIME_MILLIS, ""));
+
+        lowerWatermark(5000);
+        sendEvent(new Event("other", 11_999, ""));
+        sendEvent(new Event("key", 1500, ""));
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+
+        assertThat(cluster.getOutputs()).filteredOn("key 1"::equals).hasSize(2);
+    }
+
+    @Test
+    void lowersWatermarkOfFirstOperatorOnlyToNamedTime() {
+        cluster.function = new LastTime() {
+            @Override
+            public long getOutputDelayMillis() {
+                return 3000;
+            }
+        };
+        cluster.chainedFunction = new LastTime();
+        startWorker();
+        sendEvent(new Event("early", WRONG_TIME_MILLIS, ""));
+
+        lowerWatermark(5000);
+        sendEvent(new Event("key", 100, "after"));
+
+        assertThat(cluster.getOutputs()).last().isEqualTo("after read null at 5000 read null at 2000");
     }
 
     @Test
@@ -255,6 +300,19 @@ class WatermarkScenarioTest {
         cluster.operatorFactory = events -> events.window(windows, Event::timeMillis)
                 .withAllowedLateness(lateness)
                 .countRecords("counts")
+                .map(result -> result.key() + " " + result.value());
+        startWorker();
+    }
+
+    private void startChainedWindowWorker() {
+        Windows windows = Windows.createTumbling(Duration.ofSeconds(1));
+        cluster.operatorFactory = events -> events.window(windows, Event::timeMillis)
+                .withAllowedLateness(Duration.ofSeconds(10))
+                .countRecords("first")
+                .map(result -> new Event(result.key(), result.window().getMaxTimeMillis(), ""))
+                .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
+                .window(windows, Event::timeMillis)
+                .countRecords("second")
                 .map(result -> result.key() + " " + result.value());
         startWorker();
     }

@@ -185,14 +185,6 @@ public record JobRecord(
         return applyChange(change, revision + 1);
     }
 
-    private static List<String> listDeclaredOperators(StateCatalog operators) {
-        return operators.schemas().stream()
-                .filter(schema -> !schema.isRemoved())
-                .map(StateSchema::operator)
-                .distinct()
-                .toList();
-    }
-
     /** An operator that an earlier release removed has lost its timers up to the current watermark, so it stops there. */
     private RecoveryPoint suspendRemovedOperators(
             RecoveryPoint point, List<String> oldOperators, List<String> newOperators) {
@@ -233,8 +225,8 @@ public record JobRecord(
             List<String> oldOperators = storedCatalog.listOperators();
             List<String> newOperators = newCatalog.listOperators();
             if (start.suspendsRemovedOperators()) {
-                oldOperators = listDeclaredOperators(storedCatalog);
-                newOperators = listDeclaredOperators(newCatalog);
+                oldOperators = storedCatalog.listDeclaredOperators();
+                newOperators = newCatalog.listDeclaredOperators();
                 newRecoveryPoint = suspendRemovedOperators(newRecoveryPoint, oldOperators, newOperators);
             }
             // An added operator needs a watermark of its own, and so does the end of input that is added to a finished
@@ -280,7 +272,7 @@ public record JobRecord(
             newDecidedEpoch = getCompleted().epoch();
         } else if (change instanceof Change.CommitEdit commit) {
             newEditProgress = commit.progress();
-            newRecoveryPoint = recoveryPoint.advanceTo(commit);
+            newRecoveryPoint = recoveryPoint.advanceTo(commit, storedCatalog);
             newDecidedEpoch = commit.checkpoint().epoch();
         }
         return new JobRecord(

@@ -7,6 +7,7 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StreamPosition;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -122,7 +123,7 @@ public record RecoveryPoint(
     }
 
     /** Returns the recovery point at an editor's commit. */
-    RecoveryPoint advanceTo(Change.CommitEdit commit) {
+    RecoveryPoint advanceTo(Change.CommitEdit commit, StateCatalog catalog) {
         var committed = new RecoveryPoint(
                 commit.checkpoint(),
                 positions,
@@ -136,7 +137,9 @@ public record RecoveryPoint(
                 attemptRecordCounts,
                 List.of(),
                 getLastOutputEpoch());
-        return commit.maxWatermark() == null ? committed : committed.withLoweredWatermarks(commit.maxWatermark());
+        return commit.maxWatermark() == null
+                ? committed
+                : committed.withLoweredWatermarks(commit.maxWatermark(), catalog);
     }
 
     RecoveryPoint withImportedInput(Change.FinishImport finish) {
@@ -214,15 +217,27 @@ public record RecoveryPoint(
                         getEventTime().recordRemovals(removedOperators, keyGroupWatermarks));
     }
 
-    private RecoveryPoint withLoweredWatermarks(long maxWatermark) {
+    private RecoveryPoint withLoweredWatermarks(long maxWatermark, StateCatalog catalog) {
+        List<String> operators = catalog.listDeclaredOperators();
+        long lowestWatermark = operators.stream()
+                .mapToLong(operator -> catalog.computeInputWatermark(operator, maxWatermark))
+                .reduce(maxWatermark, Math::min);
+        EventTimeState state = getEventTime();
+        for (String operator : operators) {
+            // The key groups get the watermark of the last operator, so each earlier one needs its own entry.
+            if (catalog.computeInputWatermark(operator, maxWatermark) > lowestWatermark) {
+                state = state.raiseWatermarks(
+                        new EventTimeState.OperatorEntry(operator, EventTimeState.Kind.EFFECTIVE, keyGroupWatermarks));
+            }
+        }
         return withWatermarks(
                 positions.stream()
                         .map(position -> position.lowerWatermark(maxWatermark))
                         .toList(),
                 Arrays.stream(keyGroupWatermarks)
-                        .map(watermark -> Math.min(watermark, maxWatermark))
+                        .map(watermark -> Math.min(watermark, lowestWatermark))
                         .toArray(),
-                getEventTime().lowerWatermarks(maxWatermark));
+                state.lowerWatermarks(maxWatermark, catalog));
     }
 
     private RecoveryPoint withWatermarks(

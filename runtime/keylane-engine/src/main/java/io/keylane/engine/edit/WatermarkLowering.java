@@ -43,6 +43,10 @@ public final class WatermarkLowering {
 
     private final StateEditor editor;
     private final long watermark;
+
+    /** By state id: {@code watermark} minus the input delay of the state's operator. */
+    private final long[] stateWatermarks;
+
     private final long oldExpiryLimit;
     private final BitSet timerTimeStateIds;
     private final ArrayDeque<ShardRange> unreadRanges;
@@ -56,6 +60,9 @@ public final class WatermarkLowering {
     public WatermarkLowering(StateEditor editor, EditGrant grant, long watermark) {
         this.editor = editor;
         this.watermark = watermark;
+        stateWatermarks = grant.catalog().schemas().stream()
+                .mapToLong(schema -> grant.catalog().computeInputWatermark(schema.operator(), watermark))
+                .toArray();
         this.oldExpiryLimit = grant.expiryLimit();
         timerTimeStateIds = findTimerTimeStates(grant.catalog().schemas());
         unreadRanges =
@@ -149,7 +156,9 @@ public final class WatermarkLowering {
         for (ByteReader reader = new ByteReader(page); reader.getRemainingBytes() > 0; ) {
             int start = reader.getPosition();
             entry.readEntry(reader);
-            if (entry.isLive(watermark)) {
+            int stateId = StorageKeys.readStateId(
+                    new ByteReader(page, entry.getKeyOffset(), entry.getCellOffset() - entry.getKeyOffset()));
+            if (entry.isLive(stateId >= 0 && stateId < stateWatermarks.length ? stateWatermarks[stateId] : watermark)) {
                 byte[] key = Arrays.copyOfRange(page, entry.getKeyOffset(), entry.getCellOffset());
                 if ((!entry.isLive(oldExpiryLimit) || isTimerTime(key))
                         && (remainder == null || Arrays.compareUnsigned(key, remainder.fromKey()) < 0)) {
