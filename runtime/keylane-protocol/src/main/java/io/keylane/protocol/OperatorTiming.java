@@ -1,20 +1,66 @@
 package io.keylane.protocol;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
 import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * How the event time of a keyed operator depends on the operators before it.
  *
  * @param inputDelayMillis by how much its watermark trails that of the sources
+ * @param dependsOnTime whether its function handles timers or declares an output delay
+ * @param predecessors the keyed operators whose output reaches it, each with the longest sum of the output delays on a
+ *     path, in milliseconds
  */
-public record OperatorTiming(long inputDelayMillis) {
-    static OperatorTiming describeOperator(JobGraph graph, GraphNode operator) {
+public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors) {
+    static OperatorTiming describeOperator(JobGraph graph, GraphNode operator, KeyedFunction<?, ?, ?> function) {
         long inputDelayMillis = 0;
         for (int keyedDepth = 1; keyedDepth < operator.keyedDepth(); keyedDepth++) {
             inputDelayMillis = addDelays(inputDelayMillis, graph.getOutputDelayMillis(keyedDepth));
         }
-        return new OperatorTiming(inputDelayMillis);
+        return new OperatorTiming(
+                inputDelayMillis,
+                function.getOutputDelayMillis() > 0 || handlesTimers(function),
+                findPredecessors(graph, operator));
+    }
+
+    private static boolean handlesTimers(KeyedFunction<?, ?, ?> function) {
+        try {
+            return function.getClass()
+                            .getMethod("processTimer", Object.class, Timer.class, StateReader.class)
+                            .getDeclaringClass()
+                    != KeyedFunction.class;
+        } catch (NoSuchMethodException | LinkageError exception) {
+            // The signature of another method may name a class that the class path lacks.
+            return true;
+        }
+    }
+
+    private static Map<String, Long> findPredecessors(JobGraph graph, GraphNode operator) {
+        Map<String, Long> predecessors = new TreeMap<>();
+        Map<Integer, Long> delaysByIndex = new HashMap<>();
+        operator.inputs().forEach(input -> delaysByIndex.put(input.node().index(), 0L));
+        for (int index = operator.index() - 1; index >= 0; index--) {
+            Long delayMillis = delaysByIndex.get(index);
+            if (delayMillis == null) {
+                continue;
+            }
+            GraphNode node = graph.getNodes().get(index);
+            if (node.operation() instanceof Operation.Process<?, ?, ?> process) {
+                delayMillis = addDelays(delayMillis, process.function().getOutputDelayMillis());
+                predecessors.put(process.name(), delayMillis);
+            }
+            for (GraphNode.Edge input : node.inputs()) {
+                delaysByIndex.merge(input.node().index(), delayMillis, Math::max);
+            }
+        }
+        return predecessors;
     }
 
     /** Saturates at {@link Long#MIN_VALUE}. {@code delayMillis} is not negative. */

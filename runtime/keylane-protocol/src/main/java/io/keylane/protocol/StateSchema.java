@@ -78,7 +78,7 @@ public record StateSchema(
                     "",
                     State.NO_EXPIRY,
                     false,
-                    OperatorTiming.describeOperator(graph, node)));
+                    OperatorTiming.describeOperator(graph, node, process.function())));
             for (State<?> state : process.states()) {
                 String mapKeyFormat = state instanceof CollectionState<?, ?> collection
                         ? collection.getKeySerializer().getKeyFormat()

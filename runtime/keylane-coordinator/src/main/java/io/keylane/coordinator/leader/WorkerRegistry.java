@@ -2,7 +2,9 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
@@ -177,8 +179,8 @@ final class WorkerRegistry {
             admissionCatalog = job.storedCatalog();
             // The last checkpoint of a replaced version may complete after its successor was admitted.
             sessions.values()
-                    .forEach(session -> session.isAdmitted &= session.registration == null
-                            || admissionCatalog.findUpgradeConflict(session.registration.schemas()) == null);
+                    .forEach(session -> session.isAdmitted &=
+                            session.registration == null || findUpgradeConflict(job, session.registration) == null);
         }
         for (WorkerSession session : sessions.values()) {
             if (session.isAdmitted && !session.detector.isAlive()) {
@@ -213,6 +215,15 @@ final class WorkerRegistry {
                 : context.chooseKeyGroupCount(registration.startPositions());
     }
 
+    private static @Nullable String findUpgradeConflict(JobRecord job, WorkerRegistration registration) {
+        String conflict = job.storedCatalog().findUpgradeConflict(registration.schemas());
+        RecoveryPoint point = job.recoveryPoint();
+        return conflict != null
+                ? conflict
+                : new OperatorConnections(job.storedCatalog(), point.eventTime(), point.keyGroupWatermarks())
+                        .findConflict(registration.schemas());
+    }
+
     private void decideAdmission(WorkerSession session, WorkerRegistration registration, @Nullable JobRecord job) {
         int keyGroupCount = getKeyGroupCount(registration, job);
         if (registration.taskCount() < 1 || registration.taskCount() > keyGroupCount) {
@@ -222,7 +233,7 @@ final class WorkerRegistry {
                             .formatted(registration.taskCount(), keyGroupCount));
             return;
         }
-        String schemaConflict = job == null ? null : job.storedCatalog().findUpgradeConflict(registration.schemas());
+        String schemaConflict = job == null ? null : findUpgradeConflict(job, registration);
         if (schemaConflict != null) {
             refuseWorker(session, schemaConflict);
             return;

@@ -50,7 +50,7 @@ final class UpgradeCommand implements Runnable {
                 Jobs.requireJob(
                         target.findCodeName(target.loadConfiguration()), Jobs.resolveClassPath(classPath.classPaths));
             }
-            StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(target.createClient()));
+            StateFormat.checkUpgrade(graph, PinnedScan.describeCheckpoint(target.createClient()));
             System.out.printf(
                     "The new version of job %s can read its state. Run \"cluster stop\", then restart all its workers with it.%n",
                     target.getJobName());

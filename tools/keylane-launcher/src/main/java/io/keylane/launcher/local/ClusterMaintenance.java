@@ -120,7 +120,7 @@ public final class ClusterMaintenance {
                 getCodeName(jobName), configuration.get(WorkerConfiguration.JOB_ARGUMENTS), version.classPath());
         StateFormat.checkUpgrade(
                 WorkerConfiguration.confirmRemovals(configuration, graph),
-                PinnedScan.readCatalog(cluster.createClient(jobName)));
+                PinnedScan.describeCheckpoint(cluster.createClient(jobName)));
     }
 
     private String getCodeName(String jobName) {

@@ -7,6 +7,7 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.StateImporter;
@@ -34,6 +35,11 @@ public final class SavepointRestorer {
             String conflict = manifest.catalog().findUpgradeConflict(StateSchema.describeGraph(graph));
             if (conflict != null) {
                 throw new StartupException("The job cannot read the savepoint: " + conflict);
+            }
+            conflict = new OperatorConnections(manifest.catalog(), manifest.eventTime(), manifest.keyGroupWatermarks())
+                    .findConflict(StateSchema.describeGraph(graph));
+            if (conflict != null) {
+                throw new StartupException(conflict);
             }
 
             Function<Destination, OutputSuccession> successionFactory = destination -> new OutputSuccession(

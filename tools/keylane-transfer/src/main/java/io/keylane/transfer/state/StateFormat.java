@@ -7,6 +7,8 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.OperatorConnections;
+import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import java.util.List;
@@ -113,11 +115,18 @@ public record StateFormat(
     }
 
     /** Refuses a version of the job that the coordinators would refuse. */
-    public static void checkUpgrade(JobGraph graph, StateCatalog stored) {
+    public static void checkUpgrade(JobGraph graph, PinnedCheckpoint checkpoint) {
+        StateCatalog stored = checkpoint.catalog();
         listFormats(graph, stored);
-        String conflict = stored.findUpgradeConflict(StateSchema.describeGraph(graph));
+        List<StateSchema> declared = StateSchema.describeGraph(graph);
+        String conflict = stored.findUpgradeConflict(declared);
         if (conflict != null) {
             throw new StartupException(conflict + " (with --dir, the option --confirm-removal)");
+        }
+        conflict = new OperatorConnections(stored, checkpoint.eventTime(), checkpoint.keyGroupWatermarks())
+                .findConflict(declared);
+        if (conflict != null) {
+            throw new StartupException(conflict);
         }
     }
 

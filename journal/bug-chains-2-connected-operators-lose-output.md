@@ -1,0 +1,23 @@
+# chains-2: a version that connected two existing operators lost the first one's timer output
+
+**Found by** a model's independent test with recorded histories.
+
+**Symptom.** An upgrade connected an operator with an output delay of 60 s to a window of another branch. The window rejected the outputs of all 100 stored timers as late.
+
+**Cause.** The window continued from its own watermark, which had never trailed that operator. Only the sets of operators were compared.
+
+**Fix.** The window has already published the results of those times, so it cannot accept the records, and the version is refused. The catalog stores each operator's predecessors.
+`OperatorConnections` compares the two watermarks of each added connection, in `cluster upgrade`, in a restore and at a worker's admission. That includes a removed operator that returns.
+It accepts a job without a watermark, a finished job, and a connection in which one of the functions has neither `processTimer` nor an output delay.
+
+**Rejected.** Comparing the watermarks of all connections would refuse unchanged jobs of earlier releases, whose windows did not delay the watermark, and a longer allowed lateness.
+
+**Still open.** Exports and the checkpoints of earlier releases record no connections, so an added one cannot be told from an unchanged job.
+`ImportedConnectionTest` and `OperatorConnectionsTest.refusesAddedConnectionInJobOfEarlierRelease` are expected to fail.
+
+**Limit.** Watermarks are compared within each key group, so the check misses the lag of one task behind another in a checkpoint during a burst of timers.
+
+**Tests.** `ConnectedOperatorsScenarioTest` and `OperatorConnectionsTest`.
+
+**Cost.** Two appended fields in `OperatorTiming`. The check does not read the timers, so it also refuses a version if none is stored. A rollback that returns a removed operator
+with timers is refused once the operator after it has advanced.

@@ -1,0 +1,175 @@
+package io.keylane.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.DataStream;
+import io.keylane.api.JobGraph;
+import io.keylane.api.KeyedStream;
+import io.keylane.api.connector.Source;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.api.window.Windows;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OperatorConnectionsTest {
+    private static final long WATERMARK = 100_000;
+
+    private static final class Identity implements KeyedFunction<Long, Long, Long> {
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<Long> processRecord(Long key, Long record, StateReader reader) {
+            return context -> context.emit(record);
+        }
+    }
+
+    private final JobGraph graph = new JobGraph();
+    private final DataStream<Long> input = readInput(graph);
+
+    @Test
+    void refusesAddedConnectionFromOperatorWithOutputDelay() {
+        assertThat(findConflict(declareWindows(false, 500), WATERMARK, declareWindows(true, 500)))
+                .contains("operator='first' to operator='second'", "watermark=100000", "after 99500", "new name");
+    }
+
+    @Test
+    void acceptsAddedConnectionWithoutOutputDelay() {
+        assertThat(findConflict(declareWindows(false, 0), WATERMARK, declareWindows(true, 0)))
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, Timer.END_OF_INPUT_MILLIS})
+    void acceptsAddedConnectionWithoutWatermarkOrAfterEndOfInput(long watermark) {
+        assertThat(findConflict(declareWindows(false, 500), watermark, declareWindows(true, 500)))
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 500, 5000})
+    void acceptsStoredConnectionWithAnyLateness(long latenessMillis) {
+        assertThat(findConflict(declareWindows(true, 500), WATERMARK, declareWindows(true, latenessMillis)))
+                .isNull();
+    }
+
+    @Test
+    void acceptsUnchangedJobOfEarlierRelease() {
+        assertThat(findConflict(removeTimings(declareWindows(true, 500)), WATERMARK, declareWindows(true, 500)))
+                .isNull();
+    }
+
+    /** Expected to fail: an earlier release stored no connections. */
+    @Test
+    void refusesAddedConnectionInJobOfEarlierRelease() {
+        String conflict = findConflict(removeTimings(declareWindows(false, 500)), WATERMARK, declareWindows(true, 500));
+
+        assertThatThrownBy(() -> assertThat(conflict).isNotNull()).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void refusesReturnOfRemovedWindowBeforeOperatorThatHasAdvanced() {
+        addWindow(addWindow(input, "first", 0), "second", 0);
+
+        assertThat(findConflictAfterRemoval("first")).contains("watermark=100000", "after 1000,");
+    }
+
+    @Test
+    void acceptsReturnOfRemovedOperatorWithoutTimers() {
+        addWindow(partitionRecords(input).process("first", new Identity()), "second", 0);
+
+        assertThat(findConflictAfterRemoval("first")).isNull();
+    }
+
+    @Test
+    void acceptsAddedConnectionToOperatorWithoutTimers() {
+        partitionRecords(addWindow(input, "first", 500)).process("second", new Identity());
+        JobGraph separate = new JobGraph();
+        DataStream<Long> records = readInput(separate);
+        addWindow(records, "first", 500);
+        partitionRecords(records).process("second", new Identity());
+
+        assertThat(findConflict(StateSchema.describeGraph(separate), WATERMARK, StateSchema.describeGraph(graph)))
+                .isNull();
+    }
+
+    @Test
+    void sumsOutputDelaysOnLongestPath() {
+        DataStream<Long> first = addWindow(input, "first", 500);
+        addWindow(first.union(addWindow(first, "second", 30)), "third", 7);
+
+        assertThat(new StateCatalog(StateSchema.describeGraph(graph)).findTiming("third"))
+                .isEqualTo(new OperatorTiming(530, true, Map.of("first", 530L, "second", 30L)));
+    }
+
+    /** The stored version has only the window "second", and removed {@code operator} at the watermark 1000. */
+    private @Nullable String findConflictAfterRemoval(String operator) {
+        JobGraph remainder = new JobGraph();
+        addWindow(readInput(remainder), "second", 0);
+        List<StateSchema> declared = StateSchema.describeGraph(graph);
+        return new OperatorConnections(
+                        new StateCatalog(declared).withSchemas(StateSchema.describeGraph(remainder)),
+                        EventTimeState.INITIAL.recordRemovals(List.of(operator), new long[] {1000}),
+                        new long[] {WATERMARK})
+                .findConflict(declared);
+    }
+
+    private static @Nullable String findConflict(List<StateSchema> stored, long watermark, List<StateSchema> declared) {
+        return new OperatorConnections(new StateCatalog(stored), null, new long[] {watermark}).findConflict(declared);
+    }
+
+    private static List<StateSchema> removeTimings(List<StateSchema> schemas) {
+        return schemas.stream()
+                .map(schema -> new StateSchema(
+                        schema.operator(),
+                        schema.state(),
+                        schema.kind(),
+                        schema.keyFormat(),
+                        schema.mapKeyFormat(),
+                        schema.valueFormat()))
+                .toList();
+    }
+
+    private static List<StateSchema> declareWindows(boolean isConnected, long latenessMillis) {
+        JobGraph version = new JobGraph();
+        DataStream<Long> records = readInput(version);
+        DataStream<Long> results = addWindow(records, "first", latenessMillis);
+        addWindow(isConnected ? records.union(results) : records, "second", 0);
+        return StateSchema.describeGraph(version);
+    }
+
+    @SuppressWarnings("unchecked") // No test calls the source.
+    private static DataStream<Long> readInput(JobGraph version) {
+        Source<Long> source = (Source<Long>) Proxy.newProxyInstance(
+                Source.class.getClassLoader(), new Class<?>[] {Source.class}, (proxy, method, arguments) -> {
+                    throw new UnsupportedOperationException(method.getName());
+                });
+        return version.readFrom("input", source).withEventTime(time -> time, Duration.ZERO);
+    }
+
+    private static KeyedStream<Long, Long> partitionRecords(DataStream<Long> records) {
+        return records.keyBy(time -> time, Serializers.LONG, Serializers.LONG);
+    }
+
+    private static DataStream<Long> addWindow(DataStream<Long> records, String name, long latenessMillis) {
+        return partitionRecords(records)
+                .window(Windows.createTumbling(Duration.ofSeconds(1)), time -> time)
+                .withAllowedLateness(Duration.ofMillis(latenessMillis))
+                .countRecords(name)
+                .map(result -> result.window().getMaxTimeMillis());
+    }
+}
