@@ -1,6 +1,6 @@
 # imports-4: other edits of a finished job's export still lost input
 
-**Found by** a model's review of the fix of [operator-1](bug-operator-1-import-of-finished-job.md).
+**Found by** a model's review of the fix of [operator-1](bug-operator-1-import-of-finished-job.md). A model's independent test of that fix found the removed identity too.
 
 **Symptom.** The import accepted a changed offset or a removed identity beside the `watermark` that marks a partition as ended, so that it is never read.
 It also accepted a new source for windows, or an offset with a lower `watermark` for any operator, at the end of input, where each record is late.

@@ -7,7 +7,7 @@
 **Cause.** The hash of a job's code ignored the order, on the assumption that the order of a wildcard differs between machines.
 
 **Fix.** For each name with different contents in several entries, the hash also covers the order of those contents. A service loader reads all of them, so the later ones count too. Licenses and module descriptors are exempt.
-The entries are in the JVM's search order: those of a manifest directly follow their jar, and a job's jar in `jobs/` keeps its position. A model's reading found those two cases.
+The entries are in the JVM's search order: those of a manifest directly follow their jar, and a job's jar in `jobs/` keeps its position. A model's reading found those two cases, and a model's independent test of this fix showed the first on real processes.
 
 **Failed attempts.** The first form sorted the jars of each directory, and the second the adjacent ones, so their order still did not count. Neither was needed: the launcher expands each wildcard itself, in the order of names.
 

@@ -10,3 +10,6 @@ Found by a model's independent test of durability.
 Checksum and read errors are not recorded: they cannot give a wrong answer, and a restart is the way out if they were transient.
 
 **Tests.** `ScrubTest.keepsDivergentReplicaOutOfServiceAfterRestart`, `StateStoreContract.keepsDivergentShardDamagedUntilItIsDeleted`. **Cost.** One commit per divergent shard. Manifest version 5.
+
+**The finder's script.** It flips bits in memtables, which the fix of disks-1 detects at the flush, so it now ends as incomplete. Its replacement kills the node, flips the bit in its log, recomputes the checksums and lets it replay them.
+Once the scrub has reported the shards, it restores the log. The trigger and the check are unchanged. It fails on 0.2.0 and without this fix, and a model that wrote neither judged it as strict.
