@@ -8,6 +8,6 @@
 
 **Fix.** Such a variant is parsed as part of a language tag. A tag whose locale does not read back is refused. Writing language tags instead would change the bytes of stored keys. The keys of a stored map are no longer corrected, as in 0.2.0. A `Locale` that the job's code builds is written and read as in 0.2.0, so it can still lose such parts.
 
-**Test.** `AnnotatedInputTest`: `refusesLanguageTagThatCannotBeReadBack`, `keepsLanguageTagThroughInputStateAndOutput` and `readsStoredLocaleWithoutCorrection`.
+**Test.** `AnnotatedInputTest`: `refusesLanguageTagThatCannotBeReadBack`, `keepsLanguageTagThroughInputStateAndOutput` and `readsStoredLocaleWithoutCorrection`. `failsToStoreLocaleWithOnlyScript` is expected to fail.
 
 **Cost.** These tags, which 0.2.0 accepted with a changed value, are malformed input. A corrected tag is parsed once more. Not measured.

@@ -192,6 +192,17 @@ class AnnotatedInputTest {
         }
     }
 
+    /** Expected to fail: the stored text is that of {@code Locale.toString}, on which stored keys depend. */
+    @Test
+    void failsToStoreLocaleWithOnlyScript() {
+        var format = JsonFormat.forClass(Locales.class);
+        var value = new Locales(Locale.forLanguageTag("und-Latn"), Map.of());
+
+        Locales restored = format.fromBytes(format.toBytes(value));
+
+        assertThatThrownBy(() -> assertThat(restored).isEqualTo(value)).isInstanceOf(AssertionError.class);
+    }
+
     @ParameterizedTest
     @CsvSource({"und_LATN,und,LATN", "und-latn,und,LATN", "ca_VALENCIA,ca,VALENCIA", "ca-valencia,ca,VALENCIA"})
     void readsStoredLocaleWithoutCorrection(String text, String language, String country) {
