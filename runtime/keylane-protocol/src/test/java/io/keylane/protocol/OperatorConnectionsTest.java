@@ -81,6 +81,16 @@ class OperatorConnectionsTest {
         assertThatThrownBy(() -> assertThat(conflict).isNotNull()).isInstanceOf(AssertionError.class);
     }
 
+    /** Expected to fail: the declared delay does not show whether the new operator emits times before those of its input. */
+    @Test
+    void failsToRefuseNewOperatorWithOutputDelayBeforeExistingWindow() {
+        addWindow(input, "second", 0);
+
+        String conflict = findConflict(StateSchema.describeGraph(graph), WATERMARK, declareWindows(true, 500));
+
+        assertThatThrownBy(() -> assertThat(conflict).isNotNull()).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void refusesReturnOfRemovedWindowBeforeOperatorThatHasAdvanced() {
         addWindow(addWindow(input, "first", 0), "second", 0);

@@ -181,6 +181,26 @@ class WatermarkScenarioTest {
     }
 
     @Test
+    void restoresStateBehindOutputDelayAfterEarlyRecord() {
+        cluster.function = new LastTime() {
+            @Override
+            public long getOutputDelayMillis() {
+                return 30_000;
+            }
+        };
+        cluster.chainedFunction = new LastTime();
+        startWorker();
+        sendEvent(new Event("key", 100, ""));
+        IntStream.range(2, 10).forEach(index -> sendEvent(new Event("other", 1000L * index, "")));
+        sendEvent(new Event("early", WRONG_TIME_MILLIS, ""));
+
+        lowerWatermark(9000);
+        sendEvent(new Event("key", 200, "after"));
+
+        assertThat(cluster.getOutputs()).last().asString().endsWith(" read 0 at -21000");
+    }
+
+    @Test
     void restoresAllStateAfterEarlyRecordAndWorkerRestart() {
         startWorker();
         sendEvent(new Event("key", 100, ""));

@@ -40,6 +40,7 @@ import io.keylane.engine.timer.TimerService;
 import io.keylane.engine.timer.WatermarkLatency;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.runtime.EventLoop;
@@ -139,7 +140,7 @@ final class TaskComponents {
                 shards,
                 cache,
                 timers,
-                () -> watermarks.advanceReclaimLimit(loop.getNanos()),
+                () -> subtractInputDelay(watermarks.advanceReclaimLimit(loop.getNanos()), assignment.catalog()),
                 this::acknowledgeEpoch);
         if (fragment != null) {
             epochs.setOutboxFilter(fragment::splitOutbox);
@@ -341,5 +342,12 @@ final class TaskComponents {
                 chainedOutput.addRecordOutput(byteCount);
             }
         }
+    }
+
+    /** The confirmed limit follows the sources' watermark, which the operators of a later fragment trail. */
+    private long subtractInputDelay(long reclaimLimit, StateCatalog catalog) {
+        return operators.isEmpty()
+                ? reclaimLimit
+                : catalog.computeInputWatermark(operators.get(0).name(), reclaimLimit);
     }
 }
