@@ -37,3 +37,13 @@ Again with `1e37dc52`, whose commits wait for a backup's sync and whose segments
 | Storage nodes | 99,502 / 103,524 / 103,080 | 84,169 / 89,947 / 94,738 | -13% |
 
 The p99 was 200, 177 and 180 ms, against 185, 191 and 187 ms. The three runs of `1e37dc52` span 12%, so they show no difference from `aed87117`.
+
+Again with `f11f4696`, which also verifies entries before their commit and their flush. All six runs passed verification.
+
+| Events per CPU-second | `fe25251d` | `f11f4696` | Medians |
+|---|---|---|---|
+| All nodes | 38,600 / 42,892 / 41,269 | 31,433 / 33,706 / 37,020 | -18% |
+| Workers | 71,062 / 74,938 / 71,518 | 57,674 / 62,189 / 68,846 | -13% |
+| Storage nodes | 94,672 / 113,243 / 109,221 | 76,804 / 81,802 / 89,183 | -25% |
+
+The p99 was 263, 172 and 188 ms, against 189, 183 and 181 ms. The runs of `f11f4696` span 17% and overlap those of `1e37dc52`. No fix was measured alone.
