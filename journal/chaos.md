@@ -39,7 +39,7 @@ the old registration. The partitions then had no leader, and the coordinator tre
 
 If the producer's next transaction on such a partition aborts, acknowledged output is lost, and no client can prevent it.
 So the guarantees assume a Kafka that writes its markers. The checker's broker then let its controller fence the old
-registration before the broker started, which avoided the defect. That is [undone](bug-E-5-broker-settings.md): a takeover now writes omitted markers.
+registration before the broker started, which avoided the defect. That is [undone](bugs/E-5-broker-settings.md): a takeover now writes omitted markers.
 
 ## A corrupt identity file stopped a node
 

@@ -15,7 +15,7 @@ That is a fifth of the headline's cards and 40 s instead of 67 s, with a fresh s
 | Storage nodes | 84,844 / 101,771 / 94,182 | 85,988 / 76,992 / 82,611 | -12% |
 
 The p99 was 198, 174 and 188 ms, against 185, 190 and 191 ms. The ranges overlap in each row. The storage nodes' loss fits the
-[comparison of copied runs](bug-known-1-wrong-run-reaches-all-replicas.md), but no fix was measured alone. The run has no fault, no added partition and no chained operator,
+[comparison of copied runs](bugs/known-1-wrong-run-reaches-all-replicas.md), but no fix was measured alone. The run has no fault, no added partition and no chained operator,
 so it does not show the costs of the merge or of flow control.
 
 The same comparison with `aed87117`, after the remaining fixes, on another machine of that kind. All six runs passed verification.

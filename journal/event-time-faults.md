@@ -58,4 +58,4 @@ needs that input to catch up. `OperatorCursorTest` has the first four cases, and
 
 On input whose only partition had a record dated 2100 and one in microseconds, `checker verify` reported two merchant windows as
 missing. The fraud job had correctly kept them open, since such records do not move its watermark. No generated workload has them.
-The model [now has that rule](bug-known-37-checker-future-dated-input.md).
+The model [now has that rule](bugs/known-37-checker-future-dated-input.md).

@@ -1,0 +1,11 @@
+# The entry cache returned entries that scans did not have
+
+Found by a model's independent test of the state service.
+
+**Symptom.** After `lower-watermark`, a point read found an entry that `isEmpty`, `clear` and the export did not see.
+
+**Cause.** Merges dropped expired entries without telling the cache, which assumed that an expired cell stays expired.
+
+**Fix.** See [power-2](power-2-new-replica-after-lower-watermark.md). A cached cell is checked against the shard's watermark, and the shard abandons its cached entries before that decreases.
+
+**Test.** `ReclamationTest.omitsReclaimedEntriesFromEntryCache`. **Cost.** The cache is cold after an edit; not measured.

@@ -1,0 +1,20 @@
+# Moved keys lost their order in a backlog that was a day from expiry
+
+**Found by** a model's independent test of the Kafka fixes, as a regression of [backlog-1](backlog-1-retention-during-scan.md). One misdated record of another key, or equal timestamps, reversed keys in a backlog of 6 days with a retention of 7.
+
+**Cause.** Records skipped the scan in the last quarter of their retention, 42 hours by default, though the scan took a second. Without DescribeConfigs, so did a quarter of each trimmed partition, even without any retention.
+
+**First attempt.** The margin became at most an hour, and an unknown retention skipped nothing. Within that hour, and in the oldest quarter under `retention.bytes`, the same inputs still lost their order.
+
+**Fix.** No record skips the scan. `BacklogSpooler` copies the expiring responses into a `RecordSpool` until the merge has passed them. A fetch reads the spool only where Kafka reports
+its offset as out of range, so the windows, the second scan and large records all use it, and nothing changes while nothing expires. A wrong estimate of expiry now costs disk space
+or stops the job, but cannot change the order. So an unknown retention counts as a limit of size.
+
+**Rejected.** Skipping the scan only once the log start approaches still loses the order silently, and Kafka removes a whole segment at once. Keeping all that the scan reads needs as much disk as the topic.
+
+**Remaining.** The job stops with the expired offset if the spool is full, or if a new attempt starts below the log start. Only a spool in replicated storage would outlast the worker.
+
+**Tests.** `AddedPartitionTest.keepsOrderOfRecordsThatExpireDuringScan` reverses keys if old records skip the scan, and fails if the spool is not read. It replaces the four tests of the skip in `RecordMergerTest`.
+Also `RecordSpoolTest`, and `PermissionsTest.ignoresUnusedBrokerThatRefusesAuthentication` for the case without DescribeConfigs.
+
+**Cost.** Expiring records are fetched once more, and take up to a quarter of the free space in `java.io.tmpdir`. The first result waits for the scan: about 15 s for 2.4 GB on three shared cores.
