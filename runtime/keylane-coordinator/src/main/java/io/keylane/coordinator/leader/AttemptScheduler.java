@@ -2,6 +2,12 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.Incident;
+import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.membership.StorageRegistry;
+import io.keylane.coordinator.leader.membership.WorkerExclusions;
+import io.keylane.coordinator.leader.membership.WorkerRegistry;
+import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.CreateJob;

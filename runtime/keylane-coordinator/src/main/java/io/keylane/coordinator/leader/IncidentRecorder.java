@@ -2,6 +2,8 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.RecordIncident;
 import io.keylane.coordinator.state.IncidentHistory;

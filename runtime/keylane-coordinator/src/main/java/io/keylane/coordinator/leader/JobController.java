@@ -2,6 +2,18 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.StopResponse;
+import io.keylane.coordinator.leader.backup.JobBackups;
+import io.keylane.coordinator.leader.backup.LogLossDetector;
+import io.keylane.coordinator.leader.checkpoint.CheckpointInterval;
+import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
+import io.keylane.coordinator.leader.checkpoint.PinLeases;
+import io.keylane.coordinator.leader.checkpoint.StopRequests;
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.edit.EditScheduler;
+import io.keylane.coordinator.leader.membership.StorageRegistry;
+import io.keylane.coordinator.leader.membership.WorkerMessenger;
+import io.keylane.coordinator.leader.membership.WorkerRegistry;
+import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;

@@ -1,5 +1,7 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
 import java.util.List;

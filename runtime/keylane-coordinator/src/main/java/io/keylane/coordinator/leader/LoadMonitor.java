@@ -2,6 +2,7 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.planning.LoadHistory;
 import io.keylane.coordinator.planning.LoadProfile;
 import io.keylane.coordinator.planning.TaskLayout;

@@ -1,6 +1,8 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.planning.PlacementPlanner;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;

@@ -1,5 +1,8 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.membership.WorkerRegistry;
+import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.message.ControlMessage;

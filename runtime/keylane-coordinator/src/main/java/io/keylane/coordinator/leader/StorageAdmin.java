@@ -4,6 +4,8 @@ import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.ClusterResponse.JobSummary;
 import io.keylane.coordinator.admin.ClusterResponse.NodeSummary;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.Change.DecommissionNode;
 import io.keylane.coordinator.state.Command;

@@ -1,0 +1,327 @@
+package io.keylane.coordinator.leader.checkpoint;
+
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.CheckpointSummary.Outcome;
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.state.Change.CompleteCheckpoint;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StreamPosition;
+import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoints of one attempt.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>Triggers are not replicated. The tracker learns those of other leaders from reports, and triggers nothing
+ *       before each worker has reported.
+ *   <li>The newest triggered epoch is never declined for a timeout, so however slow storage is, some checkpoint can
+ *       complete.
+ *   <li>While a worker still drains an epoch, no two consecutive epochs are declined. Epochs drain one after another, so
+ *       each decline postpones the next commit by one drain.
+ * </ul>
+ */
+public final class CheckpointTracker {
+    /**
+     * Storage nodes index each unpublished epoch on their heap. Beyond this count, each further one lengthens the interval by
+     * a second, so a year adds about 8,000.
+     */
+    private static final int MAX_UNPUBLISHED_COUNT = 4096;
+
+    private record Trigger(long loopNanos, long observedNanos, long epochMillis) {}
+
+    /** Memory pressure shortens the interval to this fraction while checkpoints are in progress. */
+    private static final int EARLY_TRIGGER_DIVISOR = 4;
+
+    private final LeaderContext context;
+    private final EventLoop loop;
+    private final CoordinatorSettings.Checkpoints settings;
+    private final int attempt;
+    private final List<WorkerProgress> workers;
+    /** An epoch without an entry was learned together with the next entry. */
+    private final NavigableMap<Long, Trigger> triggers = new TreeMap<>();
+
+    private long triggeredEpoch;
+    private long lastTriggerNanos;
+    /** The last epoch of a requested stop, or -1. */
+    private long stopEpoch = -1;
+
+    public CheckpointTracker(LeaderContext context, JobRecord job) {
+        this.context = context;
+        this.loop = context.environment.getMainLoop();
+        this.settings = context.settings.checkpoints();
+        this.attempt = job.attempt().number();
+        this.workers = job.attempt().workers().stream().map(WorkerProgress::new).toList();
+        this.triggeredEpoch = job.decidedEpoch();
+        this.lastTriggerNanos = loop.getNanos() - settings.interval().toNanos();
+    }
+
+    public int getAttempt() {
+        return attempt;
+    }
+
+    public long getTriggeredEpoch() {
+        return triggeredEpoch;
+    }
+
+    public long getOldestEpochInProgress() {
+        return triggers.isEmpty() ? triggeredEpoch : triggers.firstKey();
+    }
+
+    /** {@code epoch} must be in progress. */
+    public long getTriggerNanos(long epoch) {
+        return getTrigger(epoch).loopNanos();
+    }
+
+    public List<WorkerProgress> getWorkers() {
+        return workers;
+    }
+
+    public boolean haveAllReported() {
+        return !workers.isEmpty() && workers.stream().allMatch(worker -> worker.hasReported);
+    }
+
+    /** Returns false if the report permits no new command or trigger. */
+    public boolean handleReport(int workerIndex, WorkerReport report, JobRecord job) {
+        WorkerProgress worker = workers.get(workerIndex);
+        boolean isRoutine =
+                worker.isTakeoverComplete && report.failure() == null && !report.needsCheckpoint() && stopEpoch < 0;
+        boolean wasAwaited = worker.acknowledgedEpoch <= job.decidedEpoch();
+        worker.mergeReport(report, job.decidedEpoch());
+        if (report.triggeredEpoch() > triggeredEpoch) {
+            // Another leader triggered it, at an unknown time after the trigger of the last completed checkpoint.
+            CheckpointSummary previous = context.state.getHistory(job.name()).findLastCompleted();
+            triggeredEpoch = report.triggeredEpoch();
+            triggers.put(triggeredEpoch, createTrigger(previous == null ? 0 : previous.triggerEpochMillis()));
+        }
+        return !isRoutine
+                || (wasAwaited && workers.stream().allMatch(other -> other.acknowledgedEpoch > job.decidedEpoch()));
+    }
+
+    public void handleCommit(JobRecord job) {
+        advanceTriggeredEpoch(job.decidedEpoch());
+        triggers.headMap(job.decidedEpoch(), true).clear();
+    }
+
+    /** Triggers the next epoch if it is due, and returns whether it did. A stop triggers exactly one more. */
+    public boolean triggerIfDue(JobRecord job, long regularIntervalNanos, boolean isStopping, boolean isUrgent) {
+        if (!isStopping) {
+            stopEpoch = -1;
+        }
+        long inProgressCount = triggeredEpoch - job.decidedEpoch();
+        long openCount = triggeredEpoch - job.getCompleted().epoch();
+        boolean isAtLimit = inProgressCount >= settings.maxInProgressCount()
+                || (inProgressCount > 0 && openCount >= 2L * settings.maxInProgressCount());
+        if (isAtLimit || stopEpoch >= 0 || !haveAllReported()) {
+            return false;
+        }
+        long intervalNanos = regularIntervalNanos;
+        if (isUrgent || workers.stream().anyMatch(worker -> worker.checkpointRequestEpoch == triggeredEpoch)) {
+            intervalNanos = inProgressCount == 0 ? 0 : intervalNanos / EARLY_TRIGGER_DIVISOR;
+        }
+        long excessCount = triggeredEpoch - getPublishedEpoch(job) - MAX_UNPUBLISHED_COUNT;
+        if (!isUrgent && excessCount > 0) {
+            intervalNanos = Math.max(intervalNanos, TimeUnit.SECONDS.toNanos(excessCount));
+        }
+        if (!isStopping && loop.getNanos() - lastTriggerNanos < intervalNanos) {
+            return false;
+        }
+        lastTriggerNanos = loop.getNanos();
+        advanceTriggeredEpoch(triggeredEpoch + 1);
+        if (isStopping) {
+            stopEpoch = triggeredEpoch;
+        }
+        return true;
+    }
+
+    /** Returns whether the last checkpoint of a stop has completed, and all its output is visible. */
+    public boolean isStopPublished(JobRecord job) {
+        return stopEpoch >= 0 && job.getCompleted().epoch() >= triggeredEpoch && getPublishedEpoch() >= triggeredEpoch;
+    }
+
+    /** Returns the commit of the highest epoch that all workers have acknowledged, or null. */
+    public @Nullable CompleteCheckpoint findCompletion(JobRecord job, boolean isPinned) {
+        if (workers.isEmpty() || !workers.stream().allMatch(worker -> worker.isTakeoverComplete)) {
+            return null;
+        }
+        long epoch = workers.stream()
+                .mapToLong(worker -> worker.acknowledgedEpoch)
+                .min()
+                .orElseThrow();
+        if (epoch <= job.decidedEpoch()) {
+            return null;
+        }
+        List<SourcePosition> positions = new ArrayList<>();
+        List<EpochSummary> summaries = new ArrayList<>();
+        long[] taskWatermarks = new long[job.attempt().getTaskCount()];
+        int placementVersion = Integer.MAX_VALUE;
+        for (WorkerProgress progress : workers) {
+            EpochAcknowledgment acknowledgment = progress.acknowledgments.get(epoch);
+            // A quorum under an older placement may include a replica that has been deleted since.
+            if (acknowledgment == null
+                    || acknowledgment.placementVersion() < job.recoveryPoint().placementVersion()) {
+                return null;
+            }
+            placementVersion = Math.min(placementVersion, acknowledgment.placementVersion());
+            positions.addAll(acknowledgment.positions());
+            summaries.add(acknowledgment.summary());
+            int[] tasks = progress.worker.tasks();
+            for (int index = 0; index < tasks.length; index++) {
+                taskWatermarks[tasks[index]] = acknowledgment.taskWatermarks()[index];
+            }
+        }
+        positions.sort(Comparator.comparing(SourcePosition::source).thenComparingInt(SourcePosition::partition));
+        Trigger trigger = getTrigger(epoch);
+        return new CompleteCheckpoint(
+                new CheckpointId(attempt, epoch),
+                positions,
+                taskWatermarks,
+                placementVersion,
+                getPublishedEpoch(),
+                isPinned,
+                trigger.epochMillis(),
+                context.environment.getEpochMillis(),
+                getAgeMillis(trigger),
+                EpochSummary.combineSummaries(summaries),
+                getStreamPositions(),
+                getVisibleEpoch(job));
+    }
+
+    /** Returns the outcomes of the checkpoints that have timed out. */
+    public List<CheckpointSummary> declineTimedOut(JobRecord job) {
+        List<CheckpointSummary> declined = new ArrayList<>();
+        long endEpoch = workers.stream().anyMatch(worker -> worker.isDraining)
+                ? Math.min(triggeredEpoch, job.getCompleted().epoch() + 2)
+                : triggeredEpoch;
+        for (long epoch = job.decidedEpoch() + 1; epoch < endEpoch && hasTimedOut(epoch); epoch++) {
+            String reason =
+                    "Not complete within %d ms: %s".formatted(settings.timeout().toMillis(), describeDelay(epoch));
+            declined.add(createDecline(epoch, reason));
+        }
+        return declined;
+    }
+
+    /** Returns the outcomes of all checkpoints in progress, for the end of the attempt. */
+    public List<CheckpointSummary> declineAll(JobRecord job, String reason) {
+        return LongStream.rangeClosed(job.decidedEpoch() + 1, triggeredEpoch)
+                .mapToObj(epoch -> createDecline(epoch, reason))
+                .toList();
+    }
+
+    /** Returns whether a checkpoint has timed out since the last completed one. */
+    public boolean isStalled(JobRecord job) {
+        return job.decidedEpoch() > job.getCompleted().epoch()
+                || (triggeredEpoch > job.decidedEpoch() && hasTimedOut(job.decidedEpoch() + 1));
+    }
+
+    public String describeDelay(long epoch) {
+        return workers.stream()
+                .map(worker -> worker.describeDelay(epoch))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse("the commit is pending");
+    }
+
+    /** Returns a reported failure, a fatal one if there is any, or null. */
+    public @Nullable Failure findFailure() {
+        Failure failure = null;
+        for (WorkerProgress worker : workers) {
+            if (worker.failure != null && (failure == null || (worker.failure.isFatal() && !failure.isFatal()))) {
+                failure = worker.failure;
+            }
+        }
+        return failure;
+    }
+
+    /** Returns the epoch through which no outbox is needed. It advances even if no further checkpoint completes. */
+    public long getPublishedEpoch(JobRecord job) {
+        return findLowestEpoch(job, worker -> worker.publishedEpoch);
+    }
+
+    /** Returns the epoch through which all output is visible, which is at least the published one. */
+    public long getVisibleEpoch(JobRecord job) {
+        return findLowestEpoch(job, worker -> worker.visibleEpoch);
+    }
+
+    public boolean isAlignmentFinished(String source) {
+        return workers.stream()
+                .map(worker -> worker.alignments.get(source))
+                .anyMatch(report -> report != null && report.isFinished());
+    }
+
+    public List<StreamPosition> getStreamPositions() {
+        return workers.stream().map(worker -> worker.stream).toList();
+    }
+
+    private long findLowestEpoch(JobRecord job, ToLongFunction<WorkerProgress> getEpoch) {
+        boolean isTakeoverComplete = workers.stream().allMatch(worker -> worker.isTakeoverComplete);
+        return Math.max(
+                job.recoveryPoint().publishedEpoch(),
+                isTakeoverComplete ? workers.stream().mapToLong(getEpoch).min().orElse(0) : 0);
+    }
+
+    private long getPublishedEpoch() {
+        return workers.stream().mapToLong(worker -> worker.publishedEpoch).min().orElse(0);
+    }
+
+    private void advanceTriggeredEpoch(long epoch) {
+        if (epoch > triggeredEpoch) {
+            triggeredEpoch = epoch;
+            triggers.put(epoch, createTrigger());
+        }
+    }
+
+    private Trigger createTrigger() {
+        return createTrigger(context.environment.getEpochMillis());
+    }
+
+    private Trigger createTrigger(long epochMillis) {
+        return new Trigger(loop.getNanos(), context.clock.getNanos(), epochMillis);
+    }
+
+    private Trigger getTrigger(long epoch) {
+        Map.Entry<Long, Trigger> entry = triggers.ceilingEntry(epoch);
+        return entry == null ? createTrigger() : entry.getValue();
+    }
+
+    private boolean hasTimedOut(long epoch) {
+        return context.clock.hasElapsed(getTrigger(epoch).observedNanos(), settings.timeout());
+    }
+
+    private long getAgeMillis(Trigger trigger) {
+        return TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - trigger.loopNanos());
+    }
+
+    private CheckpointSummary createDecline(long epoch, String reason) {
+        Trigger trigger = getTrigger(epoch);
+        return new CheckpointSummary(
+                new CheckpointId(attempt, epoch).toString(),
+                attempt,
+                epoch,
+                Outcome.DECLINED,
+                getAgeMillis(trigger),
+                trigger.epochMillis(),
+                context.environment.getEpochMillis(),
+                List.of(),
+                reason);
+    }
+}

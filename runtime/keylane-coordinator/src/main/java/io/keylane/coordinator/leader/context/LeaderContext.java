@@ -1,0 +1,64 @@
+package io.keylane.coordinator.leader.context;
+
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.coordinator.planning.TaskAssigner;
+import io.keylane.coordinator.state.ClusterState;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What all parts of one leadership share. */
+public final class LeaderContext {
+    public final Environment environment;
+    public final CoordinatorSettings settings;
+    public final CoordinatorSettings.Timeouts timeouts;
+    public final ClusterState state;
+    public final ReplicatedLog log;
+    public final long term;
+    public final ObservedClock clock;
+    public final BackupBarrier barrier;
+    private final AtomicLong sentMessageCount;
+    private long sequenceNumber;
+
+    public LeaderContext(
+            Environment environment,
+            CoordinatorSettings settings,
+            ClusterState state,
+            ReplicatedLog log,
+            long term,
+            AtomicLong sentMessageCount) {
+        this.sentMessageCount = sentMessageCount;
+        this.environment = environment;
+        this.settings = settings;
+        this.timeouts = settings.timeouts();
+        this.state = state;
+        this.log = log;
+        this.term = term;
+        this.clock = new ObservedClock(environment.getMainLoop(), timeouts.tick());
+        this.barrier = new BackupBarrier(environment.getTransport(), clock);
+    }
+
+    /** Returns the term of this leader's directives, which also exceeds those of the leaders of a lost log. */
+    public long getDirectiveTerm() {
+        return term + state.getIdentity().termOffset();
+    }
+
+    public long allocateSequenceNumber() {
+        return ++sequenceNumber;
+    }
+
+    public void sendMessage(String nodeName, Message message) {
+        sentMessageCount.incrementAndGet();
+        barrier.sendMessage(nodeName, message);
+    }
+
+    /** Returns the key group count of a new job that starts at {@code positions}. */
+    public int chooseKeyGroupCount(List<SourcePosition> positions) {
+        return settings.keyGroupCount() == CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT
+                ? TaskAssigner.chooseKeyGroupCount(positions)
+                : settings.keyGroupCount();
+    }
+}

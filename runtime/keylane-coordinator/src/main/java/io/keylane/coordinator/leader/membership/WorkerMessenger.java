@@ -1,0 +1,89 @@
+package io.keylane.coordinator.leader.membership;
+
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.planning.AttemptPlanner;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage.Dismissal;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.WarmUpAssignment;
+import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the committed state of one job, and the leader's triggers, to the job's workers. */
+public final class WorkerMessenger {
+    /** The part of a directive that is not replicated. */
+    public record Progress(long triggeredEpoch, boolean areSourcesPaused) {
+        public static final Progress NONE = new Progress(0, false);
+    }
+
+    private final LeaderContext context;
+    private final WorkerRegistry workers;
+
+    public WorkerMessenger(LeaderContext context, WorkerRegistry workers) {
+        this.context = context;
+        this.workers = workers;
+    }
+
+    public void broadcastAssignment(JobRecord job) {
+        workers.getSessions().stream()
+                .filter(session -> session.isMemberOf(job))
+                .forEach(session -> sendAssignment(session, job));
+    }
+
+    /** Ignores the reports that have crossed the assignment: encoding it again for each would delay a large job's recovery. */
+    public void repeatAssignment(WorkerSession session, JobRecord job) {
+        if (session.assignmentNanos < 0
+                || context.clock.hasElapsed(session.assignmentNanos, context.timeouts.disconnect())) {
+            sendAssignment(session, job);
+        }
+    }
+
+    private void sendAssignment(WorkerSession session, JobRecord job) {
+        if (job.lifecycle().isActive() && !job.hasAttemptCompletedCheckpoint()) {
+            session.assignmentNanos = context.clock.getNanos();
+            context.sendMessage(
+                    session.getName(),
+                    job.toAssignment().withDiscardedInstanceIds(context.state.listDiscardedInstanceIds()));
+        }
+    }
+
+    public void sendWarmUp(WorkerSession session, JobRecord job) {
+        if (session.registration != null) {
+            context.sendMessage(
+                    session.getName(),
+                    new WarmUpAssignment(job.toWarmUpAssignment(AttemptPlanner.planWarmUp(job, session.registration))));
+        }
+    }
+
+    public void sendDismissal(WorkerSession session) {
+        context.sendMessage(session.getName(), new Dismissal(session.incarnation));
+    }
+
+    public void sendPlacement(String workerName, JobRecord job) {
+        context.sendMessage(workerName, new PlacementUpdate(job.jobId(), job.placement()));
+    }
+
+    public void broadcastDirectives(JobRecord job, Progress progress) {
+        workers.getAdmitted().forEach(session -> sendDirective(session, job, progress));
+    }
+
+    public void sendDirective(WorkerSession session, @Nullable JobRecord job, Progress progress) {
+        // A directive names no job, so it goes only to a process that has named this job itself.
+        if (session.registration == null) {
+            return;
+        }
+        session.lastDirectiveNanos = context.clock.getNanos();
+        context.sendMessage(
+                session.getName(),
+                new WorkerDirective(
+                        context.getDirectiveTerm(),
+                        context.allocateSequenceNumber(),
+                        job == null ? 0 : job.attempt().number(),
+                        progress.triggeredEpoch(),
+                        job == null ? CheckpointId.INITIAL : job.getCompleted(),
+                        progress.areSourcesPaused(),
+                        context.state.getIdentity().historyId(),
+                        job == null ? "" : job.instanceId()));
+    }
+}
