@@ -19,12 +19,13 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The files of a source in the order of their paths. The index of a file is its partition. */
+/** The files of a source in the byte order of their paths. The index of a file is its partition, which checkpoints store. */
 final class InputFiles {
     private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
 
@@ -125,6 +126,15 @@ final class InputFiles {
                         channel.position(),
                         checksum.getValue(),
                         files.size());
+    }
+
+    /** Returns {@code partitions} in the {@link FileOrder}. */
+    List<PartitionOffset> sortPartitions(List<PartitionOffset> partitions) {
+        return partitions.stream()
+                .map(partition -> Map.entry(FileOrder.createSortKey(root.relativize(findFile(partition))), partition))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     Path findFile(PartitionOffset partition) {

@@ -51,20 +51,31 @@ final class InputSnapshot {
         return List.copyOf(partitions);
     }
 
+    InputFiles getFiles() {
+        return files;
+    }
+
     /** Reads only the files whose size or time differs, and throws a {@link ConnectorException} if the input has changed. */
     void checkUnchanged() {
         Set<Path> addedFiles = new HashSet<>(InputFiles.listFiles(root).getFiles());
-        for (PartitionOffset partition : partitions) {
-            Path file = files.getFiles().get(partition.partition());
+        for (int partition = 0; partition < files.getCount(); partition++) {
+            Path file = files.getFiles().get(partition);
             if (!addedFiles.remove(file)) {
                 throw createChangeError(file, "removed");
-            } else if (!readVersion(file).equals(versions.get(partition.partition()))
-                    && !files.computeIdentity(partition.partition()).equals(partition.identity())) {
-                throw createChangeError(file, "modified");
             }
+            checkUnmodified(partition);
         }
         if (!addedFiles.isEmpty()) {
             throw createChangeError(addedFiles.iterator().next(), "added");
+        }
+    }
+
+    void checkUnmodified(int partition) {
+        Path file = files.getFiles().get(partition);
+        if (!readVersion(file).equals(versions.get(partition))
+                && !files.computeIdentity(partition)
+                        .equals(partitions.get(partition).identity())) {
+            throw createChangeError(file, "modified");
         }
     }
 

@@ -16,13 +16,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** Splits files, one after another, into bounded batches of lines. Several threads parse those, and the task receives them in order. */
+/**
+ * Splits files, one after another in the {@link FileOrder}, into bounded batches of lines. Several threads parse those, and the task
+ * receives them in order. Before that, the task previews the start of each later file, which would otherwise hold back the watermark.
+ */
 final class JsonLinesReader<T> implements SourceReader<T> {
     private static final int MAX_BATCH_RECORD_COUNT = 1024;
     private static final int MAX_BATCH_BYTES = 256 << 10;
@@ -35,6 +40,7 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         final int partition;
         final Path file;
         final @Nullable LineBlock<T> lines;
+        final boolean isPreview;
 
         @Nullable
         RuntimeException failure;
@@ -42,7 +48,8 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         /** Publishes the parsed lines and {@code failure} to the task. */
         volatile boolean isParsed;
 
-        Batch(int partition, Path file, @Nullable LineBlock<T> lines) {
+        Batch(int partition, Path file, @Nullable LineBlock<T> lines, boolean isPreview) {
+            this.isPreview = isPreview;
             this.partition = partition;
             this.file = file;
             this.lines = lines;
@@ -55,6 +62,9 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     private final ExecutorService parsers =
             Executors.newFixedThreadPool(PARSER_COUNT, action -> new Thread(action, "json-lines-parser"));
     private final BlockingQueue<Batch<T>> batches = new ArrayBlockingQueue<>(MAX_QUEUED_BATCH_COUNT);
+
+    /** The partitions of which the task needs no further preview. */
+    private final Set<Integer> previewedPartitions = ConcurrentHashMap.newKeySet();
 
     /** The size of the lines in {@code batches}. It is guarded by this reader, which is notified when it falls. */
     private long queuedBytes;
@@ -81,12 +91,21 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     @Override
     public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
         int recordCount = 0;
+        int previewCount = 0;
         while (recordCount < maxRecordCount && !output.isFull()) {
             Batch<T> batch = batches.peek();
             if (batch == null || !batch.isParsed) {
                 break;
             } else if (batch.failure != null) {
                 throw batch.failure;
+            } else if (batch.isPreview) {
+                previewLines(batches.remove(), output);
+                // A preview counts as no record, so only this bounds the time of a poll.
+                if (++previewCount == MAX_QUEUED_BATCH_COUNT) {
+                    wakeUp.run();
+                    break;
+                }
+                continue;
             }
             LineBlock<T> lines = batch.lines;
             if (lines == null) {
@@ -118,6 +137,34 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         splitterThread.interrupt();
     }
 
+    private void previewLines(Batch<T> batch, SourceOutput<T> output) {
+        LineBlock<T> lines = batch.lines;
+        if (lines != null) {
+            for (int index = 0; index < lines.getLineCount() && needsPreview(batch.partition); index++) {
+                if (!previewLine(batch.partition, lines, index, output)) {
+                    previewedPartitions.add(batch.partition);
+                }
+            }
+            addQueuedBytes(-lines.getByteCount());
+        } else if (needsPreview(batch.partition)) {
+            output.endPreview(batch.partition);
+        }
+    }
+
+    /** Returns whether the task needs the next line too. */
+    private boolean previewLine(int partition, LineBlock<T> lines, int index, SourceOutput<T> output) {
+        try {
+            return output.previewRecord(partition, lines.getValue(index));
+        } catch (RuntimeException exception) {
+            // A malformed line has no event time. After any other failure, the line may yet be read with an early one.
+            return exception instanceof MalformedBytesException;
+        }
+    }
+
+    private boolean needsPreview(int partition) {
+        return !previewedPartitions.contains(partition);
+    }
+
     private void emitLine(Batch<T> batch, LineBlock<T> lines, SourceOutput<T> output) {
         long lineNumber = lines.getLineNumber(nextIndex);
         T record;
@@ -144,11 +191,13 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         output.emitRecord(batch.partition, lineNumber, record);
     }
 
-    private void splitFiles(Path root, List<PartitionOffset> partitions) {
+    private void splitFiles(Path root, List<PartitionOffset> startOffsets) {
         try {
             try {
-                InputFiles files = InputFiles.listFiles(root);
                 InputSnapshot snapshot = InputSnapshot.findOrTakeSnapshot(root);
+                InputFiles files = snapshot.getFiles();
+                List<PartitionOffset> partitions = files.sortPartitions(startOffsets);
+                previewFiles(snapshot, partitions.subList(1, partitions.size()));
                 for (int index = 0; index < partitions.size(); index++) {
                     PartitionOffset partition = partitions.get(index);
                     Path file = files.findFile(partition);
@@ -158,10 +207,10 @@ final class JsonLinesReader<T> implements SourceReader<T> {
                         waitUntilQueuedBytesAtMost(0);
                         snapshot.checkUnchanged();
                     }
-                    queueBatch(new Batch<>(partition.partition(), file, null));
+                    queueBatch(new Batch<>(partition.partition(), file, null, false));
                 }
             } catch (RuntimeException exception) {
-                Batch<T> batch = new Batch<>(-1, root, null);
+                Batch<T> batch = new Batch<>(-1, root, null, false);
                 batch.failure = exception;
                 queueBatch(batch);
             }
@@ -169,6 +218,38 @@ final class JsonLinesReader<T> implements SourceReader<T> {
             // The task has closed this reader.
         } finally {
             parsers.shutdown();
+        }
+    }
+
+    /** The first line suffices for most files, so only a second pass reads further ones. */
+    private void previewFiles(InputSnapshot snapshot, List<PartitionOffset> partitions) throws InterruptedException {
+        for (int batchLineCount : List.of(1, MAX_BATCH_RECORD_COUNT)) {
+            waitUntilQueuedBytesAtMost(0);
+            for (PartitionOffset partition : partitions) {
+                if (needsPreview(partition.partition())) {
+                    previewFile(snapshot, partition, batchLineCount);
+                }
+            }
+        }
+    }
+
+    private void previewFile(InputSnapshot snapshot, PartitionOffset start, int batchLineCount)
+            throws InterruptedException {
+        Path file = snapshot.getFiles().findFile(start);
+        try (FileChannel channel = InputFiles.openChannel(file);
+                InputStream input = InputFiles.openContent(file, channel, format)) {
+            JsonLinesParser<T> parser = format.parseLines(input);
+            boolean hasLines;
+            do {
+                waitUntilQueuedBytesAtMost(MAX_QUEUED_BYTES);
+                LineBlock<T> lines = parser.readBlock(start.offset(), batchLineCount, MAX_BATCH_BYTES);
+                snapshot.checkUnmodified(start.partition());
+                hasLines = lines.getLineCount() > 0;
+                addQueuedBytes(lines.getByteCount());
+                queueBatch(new Batch<>(start.partition(), file, hasLines ? lines : null, true));
+            } while (hasLines && batchLineCount > 1 && needsPreview(start.partition()));
+        } catch (IOException exception) {
+            throw InputFiles.createReadError(file, exception);
         }
     }
 
@@ -195,7 +276,7 @@ final class JsonLinesReader<T> implements SourceReader<T> {
                 return;
             }
             addQueuedBytes(lines.getByteCount());
-            queueBatch(new Batch<>(start.partition(), file, lines));
+            queueBatch(new Batch<>(start.partition(), file, lines, false));
         }
     }
 

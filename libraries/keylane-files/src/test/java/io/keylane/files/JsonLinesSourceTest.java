@@ -26,12 +26,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
@@ -72,6 +75,7 @@ class JsonLinesSourceTest {
 
     private final List<Long> offsets = new ArrayList<>();
     private final List<String> malformedLines = new ArrayList<>();
+    private final Set<String> previews = new HashSet<>();
     private Consumer<Row> recordListener = row -> {};
     private boolean fillsOutputWithEachRow;
     private boolean acceptsMalformedLines;
@@ -310,6 +314,70 @@ class JsonLinesSourceTest {
     }
 
     @Test
+    void readsFilesInOrderOfNamesWithNumbersByValue() throws Exception {
+        List<String> names = List.of(
+                "2025/9/30",
+                "2025/10/1",
+                "2025-a",
+                "day-0",
+                "day-02",
+                "day-2",
+                "day-9",
+                "day-10",
+                "day-99999999999999999999",
+                "day-100000000000000000000",
+                "day-a");
+        for (String name : names) {
+            writeFile(name, "{\"name\":\"%s\",\"amount\":1}".formatted(name));
+        }
+
+        assertThat(readRows(directory)).extracting(Row::name).isEqualTo(names);
+    }
+
+    @Test
+    void isSequentialUnlessFilesAreDeclaredIndependent() {
+        var source = JsonLinesSource.create(directory, FORMAT);
+
+        assertThat(source.isSequential()).isTrue();
+        assertThat(source.withIndependentFiles().isSequential()).isFalse();
+    }
+
+    /** Earlier releases stored these partition numbers and identities, and read the files in parallel. */
+    @Test
+    void continuesEachFileAtItsStoredOffset() throws Exception {
+        writeFile("day-10", formatRows(3, 4));
+        writeFile("day-9", formatRows(1, 2));
+        var source = JsonLinesSource.create(directory, FORMAT);
+        List<PartitionOffset> partitions = source.discoverPartitions().stream()
+                .map(start -> new PartitionOffset(start.partition(), start.identity(), 2))
+                .toList();
+
+        assertThat(partitions.get(0).identity()).matches("day-10 \\(bytes=48, crc32c=\\w{8}, fileCount=2\\)");
+        assertThat(readRows(source, partitions)).extracting(Row::amount).containsExactly(2L, 4L);
+        assertThat(previews).containsExactly("0: 4");
+    }
+
+    @Test
+    void previewsEachLaterFileUpToItsFirstEventTime() throws Exception {
+        acceptsMalformedLines = true;
+        writeFile("0", formatRows(1));
+        writeFile("1", formatRows(2, 3));
+        writeFile("2", "");
+        writeFile("3", "malformed\n" + formatRows(0).repeat(30_000) + formatRows(4, 5));
+        writeFile("4", formatRows(0, 0));
+        writeFile("5", "{\"name\":\"outage\",\"amount\":6}\n" + formatRows(7));
+
+        assertThat(readRows(directory)).hasSize(30_008);
+        assertThat(previews).containsExactlyInAnyOrder("1: 2", "2: end", "3: 4", "4: end");
+    }
+
+    private static String formatRows(long... amounts) {
+        return LongStream.of(amounts)
+                .mapToObj(amount -> "{\"name\":\"a\",\"amount\":" + amount + "}\n")
+                .collect(Collectors.joining());
+    }
+
+    @Test
     void refusesInputThatHasChanged() throws Exception {
         writeFile("a.jsonl", FIRST_LINE);
         var source = JsonLinesSource.create(directory, FORMAT);
@@ -320,7 +388,8 @@ class JsonLinesSourceTest {
         writeFile("a.jsonl", FIRST_LINE);
         assertThat(readRows(source, partitions)).hasSize(1);
         writeFile("b.jsonl", SECOND_LINE);
-        assertThatThrownBy(() -> readRows(source, partitions)).hasMessageContainingAll("has changed", "fileCount=1");
+        assertThatThrownBy(() -> readRows(source, partitions))
+                .hasMessageContainingAll("has changed", "b.jsonl was added");
     }
 
     @Test
@@ -437,9 +506,9 @@ class JsonLinesSourceTest {
         RowCollector collector = new RowCollector();
         Semaphore wakeUps = new Semaphore(0);
         try (SourceReader<Row> reader = source.openReader(partitions, wakeUps::release)) {
-            while (collector.endedCount < partitions.size()) {
+            while (collector.endedPartitions.size() < partitions.size()) {
                 collector.pollStartCount = collector.rows.size();
-                if (reader.pollRecords(collector, 100) == 0 && collector.endedCount < partitions.size()) {
+                if (reader.pollRecords(collector, 100) == 0 && collector.endedPartitions.size() < partitions.size()) {
                     wakeUps.acquire();
                 }
             }
@@ -449,7 +518,8 @@ class JsonLinesSourceTest {
 
     private final class RowCollector implements SourceOutput<Row> {
         final List<Row> rows = new ArrayList<>();
-        int endedCount;
+        final Set<Integer> endedPartitions = new HashSet<>();
+        int currentPartition = -1;
         int pollStartCount;
 
         @Override
@@ -459,7 +529,9 @@ class JsonLinesSourceTest {
 
         @Override
         public void emitRecord(int partition, long offset, Row row) {
-            assertThat(partition).isEqualTo(endedCount);
+            assertThat(endedPartitions).doesNotContain(partition);
+            assertThat(currentPartition).isIn(-1, partition);
+            currentPartition = partition;
             assertThat(isFull()).isFalse();
             recordListener.accept(row);
             rows.add(row);
@@ -482,7 +554,24 @@ class JsonLinesSourceTest {
 
         @Override
         public void endPartition(int partition) {
-            assertThat(partition).isEqualTo(endedCount++);
+            assertThat(currentPartition).isIn(-1, partition);
+            assertThat(endedPartitions.add(partition)).isTrue();
+            currentPartition = -1;
+        }
+
+        /** A row with amount 0 has no event time. */
+        @Override
+        public boolean previewRecord(int partition, Row row) {
+            assertThat(rows).isEmpty();
+            if (row.amount() != 0) {
+                previews.add(partition + ": " + row.amount());
+            }
+            return row.amount() == 0;
+        }
+
+        @Override
+        public void endPreview(int partition) {
+            previews.add(partition + ": end");
         }
     }
 }

@@ -117,7 +117,8 @@ final class ScriptedWorker implements MessageHandler {
                 sinkPartitionCounts,
                 alignedSources,
                 possiblyMovedSources,
-                assignment != null);
+                assignment != null,
+                List.of());
     }
 
     @Override

@@ -13,6 +13,14 @@ public interface Source<T> {
      */
     List<PartitionOffset> discoverPartitions();
 
+    /**
+     * Returns whether the partitions are one sequence. One reader then gets all of them, and each operator processes a key's records in
+     * the order in which that reader emits them.
+     */
+    default boolean isSequential() {
+        return false;
+    }
+
     /** Is called when a worker starts. May block. */
     default KeyMovement discoverKeyMovement() {
         return KeyMovement.NEVER;

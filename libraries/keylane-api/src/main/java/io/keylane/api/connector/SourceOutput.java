@@ -43,6 +43,19 @@ public interface SourceOutput<T> {
     void advanceWatermark(int partition, long watermarkMillis);
 
     /**
+     * Passes the next record of a partition that the reader emits later, so that the watermark can advance to its event time meanwhile.
+     * The record is not processed, and the offset does not move.
+     *
+     * @return whether the record has no event time, so that the reader should pass the following one too
+     */
+    default boolean previewRecord(int partition, T record) {
+        return false;
+    }
+
+    /** Declares that {@link #previewRecord} has returned true for all remaining records of the partition, if it has any. */
+    default void endPreview(int partition) {}
+
+    /**
      * Declares that the partition has no further record. It no longer holds back the watermark, and once a checkpoint
      * covers this call, no reader is opened for it again. The job finishes after all its partitions have ended.
      */

@@ -97,7 +97,9 @@ final class RescalePolicy {
                 .toList();
         if (changing.isEmpty()) {
             // No layout relieves the only reader of a source.
-            return mergedSources.isEmpty() ? load.findRebalanceCause(job) : null;
+            boolean hasSequentialSource = registrations.stream()
+                    .anyMatch(registration -> !registration.sequentialSources().isEmpty());
+            return mergedSources.isEmpty() && !hasSequentialSource ? load.findRebalanceCause(job) : null;
         }
         boolean isSettled = changing.stream()
                 .allMatch(session -> hasWaited(session, returnsWithOthers(session, job) ? GROUP_JOIN_DELAY_FACTOR : 1)

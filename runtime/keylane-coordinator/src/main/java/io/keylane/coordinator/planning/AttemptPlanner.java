@@ -117,13 +117,15 @@ public final class AttemptPlanner {
         if (layout == null) {
             layout = load.planLayout(keyGroupCount, positions, taskCount);
         }
+        Set<String> singleReaderSources = new HashSet<>(formerCounts.keySet());
+        workers.forEach(worker -> singleReaderSources.addAll(worker.sequentialSources()));
         return new Attempt(
                 job.attempt().number() + 1,
                 workers.get(0).graphFingerprint(),
                 workers.get(0).hasSink(),
                 assignedWorkers,
                 layout.keyGroupOwners(),
-                layout.assignPartitions(positions, formerCounts.keySet()),
+                layout.assignPartitions(positions, singleReaderSources),
                 Math.max(job.attempt().streamCount(), workers.size()),
                 mergeSinkPartitionCounts(job, workers),
                 formerCounts,

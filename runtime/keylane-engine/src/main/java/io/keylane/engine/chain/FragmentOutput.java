@@ -59,7 +59,8 @@ final class FragmentOutput implements Fragment {
         this.router = router;
         for (GraphNode node : graph.getNodes()) {
             if (node.operation() instanceof Operation.Read<?> read
-                    && assignment.formerPartitionCounts().containsKey(read.name())) {
+                    && (read.source().isSequential()
+                            || assignment.formerPartitionCounts().containsKey(read.name()))) {
                 mergedSourceIndexes.set(node.index());
             }
         }

@@ -85,6 +85,7 @@ public final class SourceDriver {
                                 && node.findSourceIndexes().contains(source.index())),
                 output,
                 rejectionHandler,
+                new EventTimePreview(graph, source.index(), this::isFutureDated),
                 () -> countRecord(RecordOutcome.SKIPPED));
         for (AssignedPartition assigned : assignment.partitions()) {
             SourcePosition position = assigned.position();

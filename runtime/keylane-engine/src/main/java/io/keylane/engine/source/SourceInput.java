@@ -34,6 +34,7 @@ final class SourceInput implements SourceOutput<Object> {
 
     private final Output<Object> output;
     private final SourceDriver.RejectionHandler rejectionHandler;
+    private final EventTimePreview preview;
     private final Runnable onSkippedRecord;
     private @Nullable SourcePartition currentPartition;
 
@@ -44,6 +45,7 @@ final class SourceInput implements SourceOutput<Object> {
             boolean feedsKeyedOperator,
             Output<Object> output,
             SourceDriver.RejectionHandler rejectionHandler,
+            EventTimePreview preview,
             Runnable onSkippedRecord) {
         this.operation = operation;
         this.flowIndex = flowIndex;
@@ -51,6 +53,7 @@ final class SourceInput implements SourceOutput<Object> {
         this.feedsKeyedOperator = feedsKeyedOperator;
         this.output = output;
         this.rejectionHandler = rejectionHandler;
+        this.preview = preview;
         this.onSkippedRecord = onSkippedRecord;
     }
 
@@ -115,6 +118,26 @@ final class SourceInput implements SourceOutput<Object> {
     @Override
     public void advanceWatermark(int partition, long watermarkMillis) {
         selectPartition(partition).raiseWatermark(watermarkMillis);
+    }
+
+    @Override
+    public boolean previewRecord(int partition, Object record) {
+        if (!preview.hasEventTime()) {
+            return false;
+        }
+        SourcePartition state = selectPartition(partition);
+        try {
+            state.previewWatermark = preview.computeWatermark(record);
+        } catch (Throwable failure) {
+            // The record's processing reports this. It may succeed instead, so the partition holds back the watermark.
+            return false;
+        }
+        return state.previewWatermark == Long.MIN_VALUE;
+    }
+
+    @Override
+    public void endPreview(int partition) {
+        selectPartition(partition).hasPreviewEnded = true;
     }
 
     @Override

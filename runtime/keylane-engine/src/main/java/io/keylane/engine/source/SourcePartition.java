@@ -29,6 +29,12 @@ final class SourcePartition {
     /** The end of the partition does not change it. */
     long watermark = Long.MIN_VALUE;
 
+    /** The watermark that the next record with an event time will cause. No checkpoint stores it. */
+    long previewWatermark = Long.MIN_VALUE;
+
+    /** Whether a preview of all remaining records has found no event time. */
+    boolean hasPreviewEnded;
+
     /** Whether the source has partitions that this attempt does not read, and whose records must not be late. */
     boolean isWatermarkHeld;
 
@@ -79,18 +85,27 @@ final class SourcePartition {
         if (hasEnded) {
             return WatermarkEncoding.encodeEnded(watermark);
         }
-        return isIdle() ? WatermarkEncoding.encodeIdle(watermark) : watermark;
+        return isIdle() || lacksEventTimes() ? WatermarkEncoding.encodeIdle(watermark) : getPermittedWatermark();
     }
 
     /** Returns the highest watermark of the job that this partition permits, whether it is idle or not. */
     long advanceIdleLimit(SourceReader<?> reader, long proposedWatermark) {
-        if (activity == null || hasEnded) {
+        if (activity == null || hasEnded || lacksEventTimes()) {
             return WatermarkEncoding.NO_IDLE_LIMIT;
         }
         if (proposedWatermark > watermark && isIdle()) {
             idleLimit.advanceLimit(reader, start.partition(), offset, proposedWatermark);
         }
-        return Math.max(watermark, idleLimit.getLimit());
+        return Math.max(getPermittedWatermark(), idleLimit.getLimit());
+    }
+
+    private long getPermittedWatermark() {
+        return isWatermarkHeld ? watermark : Math.max(watermark, previewWatermark);
+    }
+
+    /** A record that was future-dated in the preview may have an event time when it is processed. */
+    private boolean lacksEventTimes() {
+        return hasPreviewEnded && eventCount == 0 && !isWatermarkHeld;
     }
 
     private boolean isIdle() {

@@ -88,6 +88,13 @@ public record PreparedJob(
         }
     }
 
+    List<String> listSequentialSources() {
+        return discoveryGraph.getOperations(Operation.Read.class).stream()
+                .filter(read -> read.source().isSequential())
+                .map(Operation.Read::name)
+                .toList();
+    }
+
     /** Returns the sources whose key movement is at least {@code minMovement}. */
     List<String> listSources(KeyMovement minMovement) {
         return keyMovements.entrySet().stream()

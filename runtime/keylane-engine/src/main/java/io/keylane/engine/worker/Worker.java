@@ -109,7 +109,8 @@ public final class Worker implements MessageHandler {
                 job.sinkPartitionCounts(),
                 job.listSources(KeyMovement.ON_ADDITION),
                 job.listSources(KeyMovement.POSSIBLY_MOVED),
-                false);
+                false,
+                job.listSequentialSources());
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());

@@ -43,6 +43,7 @@ public sealed interface ControlMessage extends Message {
      * @param alignedSources those whose keys move when partitions are added
      * @param possiblyMovedSources those of them whose keys may have moved within the input of a new job
      * @param hasHadAssignment whether the process has been part of an attempt, which an earlier leader may have started
+     * @param sequentialSources those of which one task reads all partitions
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -56,7 +57,8 @@ public sealed interface ControlMessage extends Message {
             Map<String, Integer> sinkPartitionCounts,
             List<String> alignedSources,
             List<String> possiblyMovedSources,
-            boolean hasHadAssignment)
+            boolean hasHadAssignment,
+            List<String> sequentialSources)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -90,7 +92,8 @@ public sealed interface ControlMessage extends Message {
                     alignedSources.stream()
                             .filter(source -> mayHaveMovedKeys(source, countPartitions(positions, source)))
                             .toList(),
-                    hasHadAssignment);
+                    hasHadAssignment,
+                    sequentialSources);
         }
 
         public WorkerRegistration withAssignment() {
@@ -106,7 +109,8 @@ public sealed interface ControlMessage extends Message {
                     sinkPartitionCounts,
                     alignedSources,
                     possiblyMovedSources,
-                    true);
+                    true,
+                    sequentialSources);
         }
     }
 
