@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * uninterrupted run of that release. {@code fixtures/README.md} describes the data.
  */
 @ParameterizedClass(name = "release={0}")
-@ValueSource(strings = {"0.1.0", "0.2.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
 class ReleasedDataIT extends AccountClusterFixture {
     private static final long COMMITTED_OFFSET = 1200;
     private static final long END_OFFSET = 1600;
