@@ -15,7 +15,7 @@ It accepts a job without a watermark, a finished job, and a connection in which 
 **Still open.** Exports and the checkpoints of earlier releases record no connections, so an added one cannot be told from an unchanged job.
 `ImportedConnectionTest` and `OperatorConnectionsTest.refusesAddedConnectionInJobOfEarlierRelease` are expected to fail.
 
-**Limit.** Watermarks are compared within each key group, so the check misses the lag of one task behind another in a checkpoint during a burst of timers.
+[chains-5](chains-5-unchecked-output-delays.md) later extended the check to new producers, consumers without timers and all pairs of key groups.
 
 **Tests.** `ConnectedOperatorsScenarioTest` and `OperatorConnectionsTest`.
 

@@ -3,41 +3,60 @@ package io.keylane.protocol;
 import io.keylane.api.function.Timer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the connections that a version of a job adds between the operators of a checkpoint. An operator's watermark cannot
- * decrease, because its timers have fired and its windows have closed. So it must already trail a new predecessor.
+ * Checks the connections between keyed operators that a version of a job declares, and that a checkpoint has not recorded
+ * with at least the same delay. A consumer's watermark cannot decrease, because its timers have fired and its windows have
+ * closed. So it must not exceed its producer's watermark minus the output delay, in any pair of key groups.
  */
 public final class OperatorConnections {
-    private final StateCatalog stored;
-    private final EventTimeState eventTime;
-    private final long[] keyGroupWatermarks;
-
-    public OperatorConnections(StateCatalog stored, @Nullable EventTimeState eventTime, long[] keyGroupWatermarks) {
-        this.stored = stored;
-        this.eventTime = EventTimeState.resolveState(eventTime, keyGroupWatermarks);
-        this.keyGroupWatermarks = keyGroupWatermarks;
+    /** {@code producer} can emit any event time after {@code outputWatermark}, which is below {@code consumerWatermark}. */
+    public record LateConnection(String producer, String consumer, long outputWatermark, long consumerWatermark) {
+        public String describeCause() {
+            return ("This version connects operator='%1$s' to operator='%2$s', which has reached watermark=%3$d. The"
+                            + " output of '%1$s' can have any event time after %4$d, so it would be late")
+                    .formatted(producer, consumer, consumerWatermark, outputWatermark);
+        }
     }
 
-    /** Returns why a connection in {@code declaredSchemas} would make output late, or null if none would. */
+    private final StateCatalog stored;
+    private final JobWatermarks watermarks;
+
+    public OperatorConnections(StateCatalog stored, JobWatermarks watermarks) {
+        this.stored = stored;
+        this.watermarks = watermarks;
+    }
+
+    /** Returns why an upgrade or restore with {@code declaredSchemas} would make output late, or null if it would not. */
     public @Nullable String findConflict(List<StateSchema> declaredSchemas) {
-        for (StateSchema declared : declaredSchemas) {
-            OperatorTiming timing = declared.timing();
-            // The connections of an added operator and those of release 0.2.0 or earlier are not stored.
-            OperatorTiming storedTiming = timing == null ? null : stored.findTiming(declared.operator());
-            if (timing == null || storedTiming == null || !storedTiming.dependsOnTime()) {
+        LateConnection connection = findLateConnection(new StateCatalog(declaredSchemas));
+        return connection == null
+                ? null
+                : connection.describeCause()
+                        + ". Send that output to an operator with a new name, which starts without state and without a"
+                        + " watermark. To keep the state, export it and import it with --lower-watermark";
+    }
+
+    public @Nullable LateConnection findLateConnection(StateCatalog declared) {
+        for (String consumer : declared.listDeclaredOperators()) {
+            // An added operator has no watermark, and release 0.2.0 or earlier stored no connections.
+            OperatorTiming storedTiming = stored.findTiming(consumer);
+            if (storedTiming == null) {
                 continue;
             }
-            for (Map.Entry<String, Long> entry : timing.predecessors().entrySet()) {
-                String predecessor = entry.getKey();
-                OperatorTiming predecessorTiming = stored.findTiming(predecessor);
-                if (predecessorTiming != null
-                        && predecessorTiming.dependsOnTime()
-                        && !storedTiming.predecessors().containsKey(predecessor)) {
-                    String conflict = compareWatermarks(predecessor, entry.getValue(), declared.operator());
-                    if (conflict != null) {
-                        return conflict;
+            for (Map.Entry<String, Long> producer :
+                    findProducers(declared, consumer).entrySet()) {
+                if (producer.getValue() > storedTiming.predecessors().getOrDefault(producer.getKey(), -1L)) {
+                    long watermark = listWatermarks(consumer).max().orElseThrow();
+                    long outputWatermark = computeOutputWatermark(declared, producer.getKey(), producer.getValue());
+                    if (watermark > outputWatermark && watermark < Timer.END_OF_INPUT_MILLIS) {
+                        return new LateConnection(producer.getKey(), consumer, outputWatermark, watermark);
                     }
                 }
             }
@@ -45,31 +64,69 @@ public final class OperatorConnections {
         return null;
     }
 
-    private @Nullable String compareWatermarks(String predecessor, long delayMillis, String operator) {
-        long[] predecessorWatermarks = getWatermarks(predecessor);
-        long[] watermarks = getWatermarks(operator);
-        for (int keyGroup = 0; keyGroup < watermarks.length; keyGroup++) {
-            long outputWatermark = OperatorTiming.subtractDelay(predecessorWatermarks[keyGroup], delayMillis);
-            if (watermarks[keyGroup] > outputWatermark && watermarks[keyGroup] < Timer.END_OF_INPUT_MILLIS) {
-                return ("This version connects operator='%1$s' to operator='%2$s', which has reached watermark=%3$d. The"
-                                + " output of '%1$s' can have any event time after %4$d, so it would be late. Send that"
-                                + " output to an operator with a new name, which starts without state and without a watermark")
-                        .formatted(predecessor, operator, watermarks[keyGroup], outputWatermark);
-            }
+    /** Returns the predecessors of {@code consumer} that reach it through no other one, each with its output delay. */
+    private static Map<String, Long> findProducers(StateCatalog declared, String consumer) {
+        Map<String, Long> predecessors = getTiming(declared, consumer).predecessors();
+        Map<String, Long> producers = new TreeMap<>(predecessors);
+        for (String predecessor : predecessors.keySet()) {
+            producers
+                    .keySet()
+                    .removeAll(getTiming(declared, predecessor).predecessors().keySet());
         }
-        return null;
+        return producers;
+    }
+
+    /**
+     * Returns a time below that of all further output of {@code producer}, or {@link Long#MAX_VALUE} if that output is as
+     * timely as the sources' records.
+     */
+    private long computeOutputWatermark(StateCatalog declared, String producer, long delayMillis) {
+        OperatorTiming timing = getTiming(declared, producer);
+        if (timing.dependsOnTime() && stored.listOperators().contains(producer)) {
+            long watermark = listWatermarks(producer).min().orElseThrow();
+            // A closed window stays closed under a longer allowed lateness.
+            long cleanupWatermark =
+                    listWatermarks(producer, EventTimeState.Kind.CLEANUP).min().orElseThrow();
+            return Math.max(
+                    OperatorTiming.subtractDelay(watermark, delayMillis), Math.min(watermark, cleanupWatermark));
+        }
+        // Without stored timers, the output depends only on further input.
+        long watermark = timing.dependsOnTime() && (delayMillis > 0 || timing.inputDelayMillis() > 0)
+                ? declared.computeInputWatermark(producer, findSourceWatermark())
+                : Long.MAX_VALUE;
+        for (Map.Entry<String, Long> input : findProducers(declared, producer).entrySet()) {
+            watermark = Math.min(watermark, computeOutputWatermark(declared, input.getKey(), input.getValue()));
+        }
+        return OperatorTiming.subtractDelay(watermark, delayMillis);
+    }
+
+    /** Omits partitions without a watermark, so that an admitted version's new sources do not change the result. */
+    private long findSourceWatermark() {
+        return watermarks.positions().stream()
+                .filter(position -> !position.hasEnded() && position.watermark() != Long.MIN_VALUE)
+                .mapToLong(SourcePosition::watermark)
+                .min()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** A removed operator continues from the watermarks of its removal. */
-    private long[] getWatermarks(String operator) {
-        boolean isSuspended = eventTime.hasRemoval(operator)
-                && !stored.listDeclaredOperators().contains(operator);
-        long[] watermarks = new long[keyGroupWatermarks.length];
-        for (int keyGroup = 0; keyGroup < watermarks.length; keyGroup++) {
-            watermarks[keyGroup] = isSuspended
-                    ? eventTime.getWatermark(operator, EventTimeState.Kind.REMOVAL, keyGroup)
-                    : eventTime.getEffectiveWatermark(operator, keyGroup, keyGroupWatermarks);
-        }
-        return watermarks;
+    private LongStream listWatermarks(String operator) {
+        EventTimeState eventTime = watermarks.eventTime();
+        return eventTime.hasRemoval(operator) && !stored.listDeclaredOperators().contains(operator)
+                ? listWatermarks(operator, EventTimeState.Kind.REMOVAL)
+                : mapKeyGroups(keyGroup ->
+                        eventTime.getEffectiveWatermark(operator, keyGroup, watermarks.keyGroupWatermarks()));
+    }
+
+    private LongStream listWatermarks(String operator, EventTimeState.Kind kind) {
+        return mapKeyGroups(keyGroup -> watermarks.eventTime().getWatermark(operator, kind, keyGroup));
+    }
+
+    private LongStream mapKeyGroups(IntToLongFunction mapper) {
+        return IntStream.range(0, watermarks.keyGroupWatermarks().length).mapToLong(mapper);
+    }
+
+    private static OperatorTiming getTiming(StateCatalog declared, String operator) {
+        return Objects.requireNonNull(declared.findTiming(operator));
     }
 }

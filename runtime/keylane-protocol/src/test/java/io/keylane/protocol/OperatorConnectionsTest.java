@@ -14,6 +14,8 @@ import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.api.window.Windows;
+import io.keylane.protocol.EventTimeState.Kind;
+import io.keylane.protocol.EventTimeState.OperatorEntry;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -25,8 +27,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class OperatorConnectionsTest {
     private static final long WATERMARK = 100_000;
+    private static final List<SourcePosition> POSITIONS = List.of(new SourcePosition("input", 0, "", 7, WATERMARK));
 
-    private static final class Identity implements KeyedFunction<Long, Long, Long> {
+    private record Identity(long delayMillis) implements KeyedFunction<Long, Long, Long> {
+        @Override
+        public long getOutputDelayMillis() {
+            return delayMillis;
+        }
+
         @Override
         public List<State<?>> getStates() {
             return List.of();
@@ -63,8 +71,29 @@ class OperatorConnectionsTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 500, 5000})
     void acceptsStoredConnectionWithAnyLateness(long latenessMillis) {
-        assertThat(findConflict(declareWindows(true, 500), WATERMARK, declareWindows(true, latenessMillis)))
+        var connections = createConnections(
+                declareWindows(true, 500),
+                new long[] {WATERMARK - 500},
+                new OperatorEntry("first", Kind.EFFECTIVE, new long[] {WATERMARK}),
+                new OperatorEntry("first", Kind.CLEANUP, new long[] {WATERMARK - 500}));
+
+        assertThat(connections.findConflict(declareWindows(true, latenessMillis)))
                 .isNull();
+    }
+
+    @Test
+    void refusesLongerOutputDelayOfStoredConnection() {
+        assertThat(findConflict(declareChain("delay", 0), WATERMARK, declareChain("delay", 500)))
+                .contains("after 99500");
+        assertThat(findConflict(declareChain("delay", 600), WATERMARK, declareChain("delay", 500)))
+                .isNull();
+    }
+
+    @Test
+    void comparesWatermarksAcrossKeyGroups() {
+        var connections = createConnections(declareWindows(false, 0), new long[] {WATERMARK - 7, WATERMARK});
+
+        assertThat(connections.findConflict(declareWindows(true, 0))).contains("watermark=100000", "after 99993");
     }
 
     @Test
@@ -81,14 +110,26 @@ class OperatorConnectionsTest {
         assertThatThrownBy(() -> assertThat(conflict).isNotNull()).isInstanceOf(AssertionError.class);
     }
 
-    /** Expected to fail: the declared delay does not show whether the new operator emits times before those of its input. */
     @Test
-    void failsToRefuseNewOperatorWithOutputDelayBeforeExistingWindow() {
-        addWindow(input, "second", 0);
+    void refusesNewOperatorWithOutputDelayBeforeExistingWindow() {
+        assertThat(findConflict(declareChain("none"), WATERMARK, declareWindows(true, 500)))
+                .contains("operator='first' to operator='second'", "after 99500");
+        assertThat(findConflict(declareChain("none"), WATERMARK, declareChain("delay", 500, 30, 0)))
+                .contains("operator='delay-2' to operator='second'", "after 99470");
+    }
 
-        String conflict = findConflict(StateSchema.describeGraph(graph), WATERMARK, declareWindows(true, 500));
+    @Test
+    void acceptsNewOperatorWithoutOutputDelayWhilePartitionIsIdle() {
+        assertThat(findConflict(declareChain("none"), 2 * WATERMARK, declareWindows(true, 0)))
+                .isNull();
+    }
 
-        assertThatThrownBy(() -> assertThat(conflict).isNotNull()).isInstanceOf(AssertionError.class);
+    @Test
+    void acceptsReplacedProducerOnlyIfConsumerTrailsSourcesByItsDelay() {
+        assertThat(findConflict(declareChain("old", 500), WATERMARK - 500, declareChain("new", 500)))
+                .isNull();
+        assertThat(findConflict(declareChain("old", 500), WATERMARK - 500, declareChain("new", 501)))
+                .contains("after 99499");
     }
 
     @Test
@@ -100,21 +141,22 @@ class OperatorConnectionsTest {
 
     @Test
     void acceptsReturnOfRemovedOperatorWithoutTimers() {
-        addWindow(partitionRecords(input).process("first", new Identity()), "second", 0);
+        addWindow(partitionRecords(input).process("first", new Identity(0)), "second", 0);
 
         assertThat(findConflictAfterRemoval("first")).isNull();
     }
 
+    /** Its function can read the watermark, and its entries expire by it. */
     @Test
-    void acceptsAddedConnectionToOperatorWithoutTimers() {
-        partitionRecords(addWindow(input, "first", 500)).process("second", new Identity());
+    void refusesDelayedOutputForOperatorWithoutTimers() {
+        partitionRecords(addWindow(input, "first", 500)).process("second", new Identity(0));
         JobGraph separate = new JobGraph();
         DataStream<Long> records = readInput(separate);
         addWindow(records, "first", 500);
-        partitionRecords(records).process("second", new Identity());
+        partitionRecords(records).process("second", new Identity(0));
 
         assertThat(findConflict(StateSchema.describeGraph(separate), WATERMARK, StateSchema.describeGraph(graph)))
-                .isNull();
+                .contains("after 99500");
     }
 
     @Test
@@ -133,13 +175,33 @@ class OperatorConnectionsTest {
         List<StateSchema> declared = StateSchema.describeGraph(graph);
         return new OperatorConnections(
                         new StateCatalog(declared).withSchemas(StateSchema.describeGraph(remainder)),
-                        EventTimeState.INITIAL.recordRemovals(List.of(operator), new long[] {1000}),
-                        new long[] {WATERMARK})
+                        new JobWatermarks(
+                                POSITIONS,
+                                new long[] {WATERMARK},
+                                EventTimeState.INITIAL.recordRemovals(List.of(operator), new long[] {1000})))
                 .findConflict(declared);
     }
 
     private static @Nullable String findConflict(List<StateSchema> stored, long watermark, List<StateSchema> declared) {
-        return new OperatorConnections(new StateCatalog(stored), null, new long[] {watermark}).findConflict(declared);
+        return createConnections(stored, new long[] {watermark}).findConflict(declared);
+    }
+
+    private static OperatorConnections createConnections(
+            List<StateSchema> stored, long[] keyGroupWatermarks, OperatorEntry... operators) {
+        return new OperatorConnections(
+                new StateCatalog(stored),
+                new JobWatermarks(POSITIONS, keyGroupWatermarks, new EventTimeState(List.of(operators), WATERMARK)));
+    }
+
+    /** Declares one function per element of {@code delaysMillis}, followed by the window "second". */
+    private static List<StateSchema> declareChain(String namePrefix, long... delaysMillis) {
+        JobGraph version = new JobGraph();
+        DataStream<Long> records = readInput(version);
+        for (int index = 0; index < delaysMillis.length; index++) {
+            records = partitionRecords(records).process(namePrefix + "-" + index, new Identity(delaysMillis[index]));
+        }
+        addWindow(records, "second", 0);
+        return StateSchema.describeGraph(version);
     }
 
     private static List<StateSchema> removeTimings(List<StateSchema> schemas) {

@@ -3,6 +3,7 @@ package io.keylane.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.DataStream;
+import io.keylane.api.KeyedStream;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
@@ -60,6 +61,17 @@ class ConnectedOperatorsScenarioTest {
     }
 
     @Test
+    void refusesVersionThatAddsDelayingOperatorBeforeWindows() {
+        cluster.operatorFactory = ConnectedOperatorsScenarioTest::addReport;
+        startWorker();
+        sendHold();
+
+        startVersion(true);
+
+        assertThat(cluster.refusals).singleElement().asString().contains("operator='expiry'", "operator='report'");
+    }
+
+    @Test
     void countsOutputOfStoredTimersInAddedOperator() {
         cluster.operatorFactory = events -> events.process("expiry", new Expiry());
         startWorker();
@@ -89,12 +101,15 @@ class ConnectedOperatorsScenarioTest {
                     ? expired.map(text -> new Event(text.split(" ", -1)[0], Long.parseLong(text.split(" ", -1)[1]), ""))
                             .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
                     : events;
-            return expired.union(windowInput
-                    .window(Windows.createTumbling(Duration.ofSeconds(1)), Event::timeMillis)
-                    .countRecords("report")
-                    .map(result -> "counted " + result.key()));
+            return expired.union(addReport(windowInput));
         };
         startWorker();
+    }
+
+    private static DataStream<String> addReport(KeyedStream<String, Event> events) {
+        return events.window(Windows.createTumbling(Duration.ofSeconds(1)), Event::timeMillis)
+                .countRecords("report")
+                .map(result -> "counted " + result.key());
     }
 
     private void startWorker() {

@@ -5,6 +5,7 @@ import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
@@ -87,6 +88,10 @@ public record RecoveryPoint(
 
     public EventTimeState getEventTime() {
         return EventTimeState.resolveState(eventTime, keyGroupWatermarks);
+    }
+
+    public JobWatermarks getWatermarks() {
+        return new JobWatermarks(positions, keyGroupWatermarks, getEventTime());
     }
 
     /** Returns the counts since the job was created or imported. */
@@ -218,26 +223,8 @@ public record RecoveryPoint(
     }
 
     private RecoveryPoint withLoweredWatermarks(long maxWatermark, StateCatalog catalog) {
-        List<String> operators = catalog.listDeclaredOperators();
-        long lowestWatermark = operators.stream()
-                .mapToLong(operator -> catalog.computeInputWatermark(operator, maxWatermark))
-                .reduce(maxWatermark, Math::min);
-        EventTimeState state = getEventTime();
-        for (String operator : operators) {
-            // The key groups get the watermark of the last operator, so each earlier one needs its own entry.
-            if (catalog.computeInputWatermark(operator, maxWatermark) > lowestWatermark) {
-                state = state.raiseWatermarks(
-                        new EventTimeState.OperatorEntry(operator, EventTimeState.Kind.EFFECTIVE, keyGroupWatermarks));
-            }
-        }
-        return withWatermarks(
-                positions.stream()
-                        .map(position -> position.lowerWatermark(maxWatermark))
-                        .toList(),
-                Arrays.stream(keyGroupWatermarks)
-                        .map(watermark -> Math.min(watermark, lowestWatermark))
-                        .toArray(),
-                state.lowerWatermarks(maxWatermark, catalog));
+        JobWatermarks lowered = getWatermarks().lowerWatermarks(maxWatermark, catalog);
+        return withWatermarks(lowered.positions(), lowered.keyGroupWatermarks(), lowered.eventTime());
     }
 
     private RecoveryPoint withWatermarks(

@@ -7,6 +7,8 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.load.OutputGuard;
@@ -36,7 +38,11 @@ public final class SavepointRestorer {
             if (conflict != null) {
                 throw new StartupException("The job cannot read the savepoint: " + conflict);
             }
-            conflict = new OperatorConnections(manifest.catalog(), manifest.eventTime(), manifest.keyGroupWatermarks())
+            var watermarks = new JobWatermarks(
+                    manifest.sourceOffsets(),
+                    manifest.keyGroupWatermarks(),
+                    EventTimeState.resolveState(manifest.eventTime(), manifest.keyGroupWatermarks()));
+            conflict = new OperatorConnections(manifest.catalog(), watermarks)
                     .findConflict(StateSchema.describeGraph(graph));
             if (conflict != null) {
                 throw new StartupException(conflict);

@@ -7,6 +7,7 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
@@ -123,8 +124,9 @@ public record StateFormat(
         if (conflict != null) {
             throw new StartupException(conflict + " (with --dir, the option --confirm-removal)");
         }
-        conflict = new OperatorConnections(stored, checkpoint.eventTime(), checkpoint.keyGroupWatermarks())
-                .findConflict(declared);
+        var watermarks =
+                new JobWatermarks(checkpoint.positions(), checkpoint.keyGroupWatermarks(), checkpoint.eventTime());
+        conflict = new OperatorConnections(stored, watermarks).findConflict(declared);
         if (conflict != null) {
             throw new StartupException(conflict);
         }

@@ -3,7 +3,6 @@ package io.keylane.coordinator.leader.membership;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
-import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.StateCatalog;
@@ -214,10 +213,10 @@ public final class WorkerRegistry {
 
     private static @Nullable String findUpgradeConflict(JobRecord job, WorkerRegistration registration) {
         String conflict = job.storedCatalog().findUpgradeConflict(registration.schemas());
-        RecoveryPoint point = job.recoveryPoint();
         return conflict != null
                 ? conflict
-                : new OperatorConnections(job.storedCatalog(), point.eventTime(), point.keyGroupWatermarks())
+                : new OperatorConnections(
+                                job.storedCatalog(), job.recoveryPoint().getWatermarks())
                         .findConflict(registration.schemas());
     }
 
