@@ -6,7 +6,7 @@ import io.keylane.chaos.fault.FaultType;
 import java.util.Locale;
 import java.util.Map;
 
-/** The cases of {@code --cases}, which docs/reference/guarantees.md describes. */
+/** The cases of {@code --cases}, which docs/internals/chaos.md describes. */
 @SuppressWarnings("ImmutableEnumChecker") // The scripts have no state.
 public enum FaultCase {
     THROTTLED_WORKER(WorkerCases::throttleWorker),
