@@ -246,22 +246,17 @@ final class RepairTest {
         startJob(withRepairRate(15), SHARD_COUNT);
         job.runEpochs(100);
         cluster.replaceDisk("c", new SimulatedDisk());
-        int maxFileCount = 0;
         for (int round = 0; round < 100; round++) {
             job.runEpochs(10);
-            maxFileCount =
-                    Math.max(maxFileCount, cluster.disks.get("c").listFiles().size());
+            assertThat(cluster.disks.get("c").listFiles()).filteredOn(name -> name.endsWith(".log")).hasSizeLessThan(16);
         }
 
-        // Each file has 8 KiB, and an import may hold 1 MiB.
-        assertThat(maxFileCount).isBetween(64, 140);
+        assertThat(cluster.isHealthy("c")).isFalse();
         assertThat(cluster.disks.get("a").listFiles()).hasSizeLessThan(16);
     }
 
     private static StorageSettings withRepairRate(long bytesPerSecond) {
-        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
-        return StorageCluster.SMALL_SETTINGS.withRepair(new StorageSettings.Repair(
-                repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), bytesPerSecond));
+        return StorageCluster.withRepairRate(StorageCluster.SMALL_SETTINGS, bytesPerSecond);
     }
 
     /** Starts to move all shards from c to d. */

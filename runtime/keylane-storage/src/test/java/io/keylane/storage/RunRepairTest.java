@@ -13,6 +13,9 @@ import io.keylane.store.StoreMemory;
 import io.keylane.store.StoreSizes;
 import io.keylane.store.lsm.LsmStateStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.keylane.protocol.message.ScrubMessage.DigestRequest;
+import io.keylane.protocol.message.ScrubMessage.DigestResponse;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +106,27 @@ final class RunRepairTest {
     }
 
     @Test
+    void computesDigestAtTwiceRepairRateAlthoughStepsTakeTime() {
+        loadState(60);
+        cluster.runFor(1000);
+        // A step reads 256 KiB, for which the rate allows 500 ms.
+        cluster.simulation.findRunningNode("a").setLoopDelay(loop -> loop.equals("storage-copy") ? 250_000_000 : 0);
+        SimulatedNode requester = cluster.simulation.startNode("requester");
+        List<DigestResponse> responses = new ArrayList<>();
+        requester.getTransport().setHandler((sender, message) -> responses.add((DigestResponse) message));
+        var request = new DigestRequest(1, 1, 0, job.state.completed.epoch(), 1, Long.MIN_VALUE, true);
+
+        int elapsedMillis = 0;
+        for (; elapsedMillis < 20_000 && responses.stream().allMatch(response -> response.digest().isEmpty()); elapsedMillis += 100) {
+            requester.getTransport().sendMessage("a", request);
+            cluster.runFor(100);
+        }
+
+        double bytesPerSecond = responses.get(responses.size() - 1).readBytes() * 1000.0 / elapsedMillis;
+        assertThat(bytesPerSecond / REPAIR_BYTES_PER_SECOND).isBetween(1.8, 2.2);
+    }
+
+    @Test
     void repairsSourceThatHasSentDamagedPart() {
         loadState(10);
         // The next scrub pass is an hour after the first.
@@ -152,9 +176,7 @@ final class RunRepairTest {
         loadState(60);
         cluster.replaceDisk("c", new SimulatedDisk());
         double wholeBytes = finishRepair();
-        assertThat(cluster.getCount("c", "imported.shards"))
-                .as("imports, with a second one where the first outlasts the log limit")
-                .isBetween(SHARD_COUNT + 1.0, 2.0 * SHARD_COUNT);
+        assertThat(cluster.getCount("c", "imported.shards")).isEqualTo(SHARD_COUNT);
 
         cluster.replaceDisk("c", new SimulatedDisk());
         double copiedBytes = 0;
@@ -167,6 +189,6 @@ final class RunRepairTest {
         }
 
         // Starting again each time would take 1.67 times the bytes.
-        assertThat(copiedBytes + finishRepair()).isLessThan(1.35 * wholeBytes);
+        assertThat(copiedBytes + finishRepair()).isLessThan(1.4 * wholeBytes);
     }
 }

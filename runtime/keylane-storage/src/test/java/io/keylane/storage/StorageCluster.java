@@ -80,6 +80,12 @@ final class StorageCluster {
         NODES.forEach(name -> startNode(name, new SimulatedDisk()));
     }
 
+    static StorageSettings withRepairRate(StorageSettings settings, long bytesPerSecond) {
+        StorageSettings.Repair repair = settings.repair();
+        return settings.withRepair(new StorageSettings.Repair(
+                repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), bytesPerSecond));
+    }
+
     JobState addJob(int jobId, int shardCount) {
         JobState job = new JobState();
         job.placement = createPlacement(1, shardCount, List.of(0, 1, 2), List.of());

@@ -62,13 +62,21 @@ final class LogCodec {
         if (bytes.length - start <= HEADER_BYTES) {
             return -1;
         }
+        int length = readRecordLength(bytes, start, bytes.length - start, fileName, fileOffset);
+        boolean isIntact = length > 0
+                && ByteBuffer.wrap(bytes).getInt(start + Integer.BYTES)
+                        == computeChecksum(bytes, start + HEADER_BYTES, length - HEADER_BYTES);
+        return isIntact ? length : -1;
+    }
+
+    /** Returns the record length in the header at index {@code start}, or -1 if that is damaged or exceeds {@code maxLength}. */
+    static int readRecordLength(byte[] bytes, int start, long maxLength, String fileName, long fileOffset) {
         ByteReader header = new ByteReader(bytes, start, HEADER_BYTES);
         int payloadLength = header.readInt();
         int payloadChecksum = header.readInt();
         boolean isIntact = payloadLength > 0
-                && payloadLength <= bytes.length - start - HEADER_BYTES
-                && header.readInt() == computeHeaderChecksum(payloadLength, payloadChecksum, fileName, fileOffset)
-                && payloadChecksum == computeChecksum(bytes, start + HEADER_BYTES, payloadLength);
+                && payloadLength <= maxLength - HEADER_BYTES
+                && header.readInt() == computeHeaderChecksum(payloadLength, payloadChecksum, fileName, fileOffset);
         return isIntact ? HEADER_BYTES + payloadLength : -1;
     }
 

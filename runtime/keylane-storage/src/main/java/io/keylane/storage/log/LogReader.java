@@ -4,6 +4,7 @@ import io.keylane.protocol.message.RepairMessage.OutboxRange;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.storage.runtime.Disk;
 import io.keylane.storage.runtime.StorageContext;
 import java.io.IOException;
 import java.util.List;
@@ -12,14 +13,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads durable records, and caches the last one. Each method returns null if the record is corrupt or unreadable.
+ * Reads durable records, and caches the last one. Each public method returns null if the record is corrupt or unreadable.
  * Methods block. Not thread-safe.
  */
 public final class LogReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
 
     private final StorageContext context;
-    private long cachedSequenceNumber = -1;
+    private @Nullable LogEntry cachedEntry;
     private @Nullable LogRecord cachedRecord;
 
     public LogReader(StorageContext context) {
@@ -62,19 +63,11 @@ public final class LogReader {
     }
 
     private @Nullable LogRecord readRecord(LogEntry entry) {
-        if (entry.getSequenceNumber() != cachedSequenceNumber) {
-            cachedSequenceNumber = entry.getSequenceNumber();
+        if (!entry.equals(cachedEntry)) {
+            cachedEntry = entry;
             cachedRecord = null;
             try {
-                byte[] bytes = context.getDisk().readBytes(entry.getFileName(), entry.getOffset(), entry.getLength());
-                if (LogCodec.findRecordLength(bytes, 0, entry.getFileName(), entry.getOffset()) != bytes.length) {
-                    throw new IOException("Checksum mismatch");
-                }
-                LogRecord record = LogCodec.readRecord(bytes, 0, bytes.length);
-                if (!record.isIntact()) {
-                    throw new IOException("The content had changed before it was logged");
-                }
-                cachedRecord = record;
+                cachedRecord = readIntactRecord(context.getDisk(), entry.getFileName(), entry.getOffset(), entry.getLength());
             } catch (IOException exception) {
                 context.getMetrics().corruptions.increment();
                 LOGGER.warn(
@@ -85,5 +78,17 @@ public final class LogReader {
             }
         }
         return cachedRecord;
+    }
+
+    static LogRecord readIntactRecord(Disk disk, String fileName, long offset, int length) throws IOException {
+        byte[] bytes = disk.readBytes(fileName, offset, length);
+        if (LogCodec.findRecordLength(bytes, 0, fileName, offset) != length) {
+            throw new IOException("Checksum mismatch");
+        }
+        LogRecord record = LogCodec.readRecord(bytes, 0, length);
+        if (!record.isIntact()) {
+            throw new IOException("The content had changed before it was logged");
+        }
+        return record;
     }
 }

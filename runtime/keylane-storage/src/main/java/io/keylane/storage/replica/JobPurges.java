@@ -87,6 +87,8 @@ public final class JobPurges {
                                 && !request.checkpoint().isAfter(shard.applied));
         if (!isCurrent) {
             return "its shards to reach checkpoint " + request.checkpoint();
+        } else if (!job.getSpiller().isIdle()) {
+            return "the segments that a repair has spilled";
         }
         if (purges.size() == MAX_PURGE_COUNT) {
             purges.remove(purges.keySet().iterator().next());

@@ -6,6 +6,7 @@ import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.storage.log.LogEntry;
 import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.log.LogRecovery;
+import io.keylane.storage.log.SpillFile;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StateStore;
@@ -22,6 +23,7 @@ public final class JobRecovery {
 
     /** Returns jobs whose appliers have not started. Segments stay in the log until they are applied. */
     public static List<JobReplica> recoverJobs(StorageContext context) throws IOException {
+        SpillFile.deleteStaleFiles(context.getDisk());
         SortedMap<Integer, JobReplica> jobs = new TreeMap<>();
         StateStore store = context.getStore();
         for (long storeShard : store.listShards()) {

@@ -50,6 +50,7 @@ public final class JobReplica {
     private final SegmentLog log;
     private final PinnedSnapshots pins;
     private final SegmentApplier applier;
+    private final SegmentSpiller spiller;
     private int placementVersion;
     private long generation;
     private long repairSequenceNumber;
@@ -64,6 +65,7 @@ public final class JobReplica {
         this.disputes = new DisputeMarkers(context, jobId);
         this.pins = new PinnedSnapshots(context, shards);
         this.applier = new SegmentApplier(context, log, pins, shards, this::markDamaged);
+        this.spiller = new SegmentSpiller(context, this);
     }
 
     public int getJobId() {
@@ -84,6 +86,10 @@ public final class JobReplica {
 
     public SegmentApplier getApplier() {
         return applier;
+    }
+
+    SegmentSpiller getSpiller() {
+        return spiller;
     }
 
     public List<ShardReplica> getShards() {
@@ -277,6 +283,10 @@ public final class JobReplica {
      * {@link ShardReplica#getMinSnapshotCheckpoint}. Earlier segments no longer hold the log.
      */
     public void beginImport(ShardReplica shard, CheckpointId checkpoint) {
+        if (shard.spilled.isAfter(checkpoint)) {
+            // The spill files are discarded, so the segments after checkpoint are fetched again.
+            suspendLogging(shard);
+        }
         invalidateEntries(shard, State.IMPORTING);
         discardSegmentsThrough(shard.deferred, checkpoint);
         if (shard.deferred.isEmpty()) {
@@ -301,9 +311,10 @@ public final class JobReplica {
         shard.catchUpTarget = progress.getHighestCommit();
     }
 
-    /** Releases the log that an import holds. The shard will need a second, shorter import for the missed changes. */
+    /** Releases the log and the spill files of an import. The shard will need another import for the missed changes. */
     void suspendLogging(ShardReplica shard) {
         shard.isLoggingSuspended = true;
+        spiller.discardFiles(shard);
         discardSegments(shard.deferred);
         discardSegments(shard.staged);
         shard.committed = shard.durable;
@@ -346,14 +357,17 @@ public final class JobReplica {
         }
     }
 
-    /** Gives the applier the next deferred segments of each imported shard. Called periodically. */
+    /** Gives the applier the next spilled or deferred segments of each imported shard. Called periodically. */
     public void applyDeferredSegments() {
+        spiller.applySpilledSegments();
         if (applier.hasBacklogThrough(deferredSequenceNumber)) {
             return;
         }
         for (ShardReplica shard : shards) {
-            for (int count = 0;
-                    count < DEFERRED_BATCH_SEGMENT_COUNT && shard.state == State.LIVE && !shard.deferred.isEmpty();
+            if (shard.state != State.LIVE || !shard.spillFiles.isEmpty()) {
+                continue;
+            }
+            for (int count = 0; count < DEFERRED_BATCH_SEGMENT_COUNT && !shard.deferred.isEmpty();
                     count++) {
                 StagedSegment segment = shard.deferred.removeFirst();
                 deferredSequenceNumber = segment.logEntry().getSequenceNumber();
@@ -424,6 +438,7 @@ public final class JobReplica {
         shard.state = newState;
         shard.isLoggingSuspended = false;
         shard.generation = ++generation;
+        spiller.discardFiles(shard);
     }
 
     private void commitStagedSegments(ShardReplica shard) {
@@ -441,7 +456,7 @@ public final class JobReplica {
     }
 
     private static boolean isDeferring(ShardReplica shard) {
-        return shard.state == State.IMPORTING || !shard.deferred.isEmpty();
+        return shard.state == State.IMPORTING || !shard.deferred.isEmpty() || !shard.spillFiles.isEmpty();
     }
 
     /** Keeps the segments from the child of {@code checkpoint} on, or none if there is no such child. */

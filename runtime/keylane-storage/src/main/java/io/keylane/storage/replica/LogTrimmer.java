@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Deletes the files of one job's log, oldest first. A file is needed until the store has flushed its segments and its output
- * is published. Beyond that, files are kept for peers, up to {@code retainedBytes}. A file of
+ * Deletes the files of one job's log, oldest first. A file is needed until the store has flushed its segments, or an import has
+ * spilled them, and its output is published. Beyond that, files are kept for peers, up to {@code retainedBytes}. A file of
  * aborted segments is deleted at once, wherever it is.
  *
  * <p>The limits shrink with the disk's free space, so that a flush always fits. If the disk is full nevertheless, the log
@@ -19,11 +19,6 @@ import java.util.List;
  * <p>Thread ownership: the main loop.
  */
 public final class LogTrimmer {
-    /** An import may hold this many times the log's configured size, and at least {@code MIN_IMPORT_BYTES}. */
-    private static final int IMPORT_SIZE_FACTOR = 4;
-
-    private static final long MIN_IMPORT_BYTES = 1L << 20;
-
     private static final int FLUSH_LIMIT_COUNT = 64;
 
     /** Below this share of a log file's size, the free space is too small for a flush. */
@@ -100,7 +95,7 @@ public final class LogTrimmer {
         boolean isLarge = isPurging() || getWeightBytes() > Math.min(getRetainedBytes(), getFlushBytes(0));
         if (isPolling
                 || !isDue
-                || (!hasDiscardedSegments && (!isLarge || log.getFiles().size() < 2))) {
+                || (!hasDiscardedSegments && job.getSpiller().isIdle() && (!isLarge || log.getFiles().size() < 2))) {
             return;
         }
         isPolling = true;
@@ -121,7 +116,7 @@ public final class LogTrimmer {
                     unflushedShards.get(index).durable = positions.get(index);
                 }
             }
-            suspendLongImports();
+            limitLogOfImports();
             job.releaseSupersededShards();
             deleteFiles(retainsFiles ? getRetainedBytes() : 0);
             hasDiscardedSegments = job.getShards().stream().anyMatch(LogTrimmer::hasDiscardedSegments);
@@ -212,14 +207,19 @@ public final class LogTrimmer {
                 .toList();
     }
 
-    private void suspendLongImports() {
-        long maxBytes =
-                Math.max(MIN_IMPORT_BYTES, IMPORT_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes()));
+    /** An import spills where a live shard would flush. Its files may take half of the space that would be free without them. */
+    private void limitLogOfImports() {
+        boolean lacksSpace = isDiskFull() || job.getSpiller().countDiskBytes() > freeBytes;
+        boolean isSpillDue = false;
         for (ShardReplica shard : job.getShards()) {
             if (shard.state == ShardReplica.State.IMPORTING
-                    && (isDiskFull() || getUnflushedBytes(shard) > Math.min(maxBytes, freeWeightBytes))) {
+                    && (lacksSpace || getUnflushedBytes(shard) > freeWeightBytes)) {
                 job.suspendLogging(shard);
             }
+            isSpillDue |= SegmentSpiller.canSpill(shard) && exceedsFlushLimit(shard);
+        }
+        if (isSpillDue && !lacksSpace) {
+            job.getSpiller().spillSegments();
         }
     }
 
@@ -231,7 +231,7 @@ public final class LogTrimmer {
             return true;
         }
         if (job.isSuperseded(shard)
-                || !shard.getTip().isAfter(shard.durable)
+                || !shard.getTip().isAfter(shard.getLogFloor())
                 || !mayHaveUnflushedSegment(shard, file)) {
             return false;
         }
@@ -242,7 +242,7 @@ public final class LogTrimmer {
     }
 
     private static boolean mayHaveUnflushedSegment(ShardReplica shard, LogFile file) {
-        return file.getMaxCheckpoint().isAfter(shard.durable) && !file.endsBefore(shard.firstChainSequenceNumber);
+        return file.getMaxCheckpoint().isAfter(shard.getLogFloor()) && !file.endsBefore(shard.firstChainSequenceNumber);
     }
 
     /**
@@ -326,7 +326,8 @@ public final class LogTrimmer {
                     && (shard.isOwned() || !isDiskFull())
                     && (isPurging()
                             || hasDiscardedSegments(shard)
-                            || getUnflushedBytes(shard) >= getFlushBytes(shard.getIndex()))) {
+                            || (shard.hasUnflushedSpill() && !shard.spilled.isAfter(shard.applied))
+ || exceedsFlushLimit(shard))) {
                 storeShards.add(shard.getStoreShard());
             }
         }
@@ -340,8 +341,12 @@ public final class LogTrimmer {
 
     private static boolean hasDiscardedSegments(ShardReplica shard) {
         return shard.state == ShardReplica.State.LIVE
-                && shard.applied.isAfter(shard.durable)
-                && shard.getHistory().getSegmentFloorEpoch() > shard.durable.epoch();
+                && shard.applied.isAfter(shard.getLogFloor())
+                && shard.getHistory().getSegmentFloorEpoch() > shard.getLogFloor().epoch();
+    }
+
+    private boolean exceedsFlushLimit(ShardReplica shard) {
+        return getUnflushedBytes(shard) >= getFlushBytes(shard.getIndex());
     }
 
     /** The limits are spread over the last quarter of {@code flushBytes}, so that shards do not flush together. */

@@ -3,6 +3,7 @@ package io.keylane.storage.replica;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RepairMessage.PartPosition;
 import io.keylane.storage.log.LogEntry;
+import io.keylane.storage.log.SpillFile;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +43,19 @@ public final class ShardReplica {
     /** The committed segments that were logged during an import, until the applier gets them. */
     final ArrayDeque<StagedSegment> deferred = new ArrayDeque<>(0);
 
+    /** The segments before {@code deferred} that {@link SegmentSpiller} has taken out of the log, oldest first. */
+    final ArrayDeque<SpillFile> spillFiles = new ArrayDeque<>(0);
+
+    /** The checkpoint of the last spilled segment. */
+    CheckpointId spilled = CheckpointId.INITIAL;
+
     @Nullable
     IncompleteSegment incompleteSegment;
 
     /** The first log record that the chain has accepted since the log was opened. Earlier ones are flushed, or beyond a gap. */
     long firstChainSequenceNumber = Long.MAX_VALUE;
 
-    /** Set for an import whose segments would hold too much of the log. */
+    /** Set for an import whose segments the disk cannot hold. */
     boolean isLoggingSuspended;
 
     State state = State.LIVE;
@@ -111,6 +118,16 @@ public final class ShardReplica {
     /** For an importing shard, this is the checkpoint of the snapshot. */
     public CheckpointId getDurable() {
         return durable;
+    }
+
+    /** Returns the checkpoint after which the shard needs its segments in the log. */
+    CheckpointId getLogFloor() {
+        return hasUnflushedSpill() ? spilled : durable;
+    }
+
+    /** Returns whether a restart would leave a gap in the chain, because it discards the spill files. */
+    public boolean hasUnflushedSpill() {
+        return spilled.isAfter(durable);
     }
 
     public CheckpointId getTip() {
@@ -205,6 +222,7 @@ public final class ShardReplica {
     public boolean isServing(long publishedEpoch) {
         return state == State.LIVE
                 && deferred.isEmpty()
+                && !hasUnflushedSpill()
                 && catchUpTarget != null
                 && !catchUpTarget.isAfter(committed)
                 && history.getOutboxFloorEpoch() <= publishedEpoch;

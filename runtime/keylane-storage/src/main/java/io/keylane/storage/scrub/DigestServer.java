@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class DigestServer {
     private static final int MAX_BATCH_COUNT = 6;
 
     private static final int STEP_BYTES = 256 << 10;
+
+    /** A step that starts late by up to this time does not postpone the next, so that timer latency does not lower the rate. */
+    private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private record SessionKey(String initiator, long batchId, int shard) {}
 
@@ -131,10 +135,14 @@ final class DigestServer {
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
     private boolean isStepPending;
 
-    /** {@code pacer} gets the bytes of a step, and returns the delay before the next. */
+    /** When the running step was due, or else when the next one is. */
+    private long stepDueNanos;
+
+    /** {@code pacer} gets the bytes of a step, and returns the time from its start to that of the next. */
     DigestServer(StorageContext context, LongUnaryOperator pacer) {
         this.pacer = pacer;
         this.context = context;
+        this.stepDueNanos = context.getNanos();
     }
 
     /** A scrub's request of a new batch ends the earlier batch of {@code initiator}. */
@@ -215,6 +223,7 @@ final class DigestServer {
             SnapshotDigest computation = session.computation;
             if (computation != null && !isStepPending) {
                 isStepPending = true;
+                stepDueNanos += Math.max(0, context.getNanos() - stepDueNanos - MAX_CREDIT_NANOS);
                 context.computeResult(
                         context.getCopyLoop(),
                         () -> runStep(computation),
@@ -246,7 +255,8 @@ final class DigestServer {
         if (!session.isForCopy) {
             context.getMetrics().scrubbedBytes.increment((double) readBytes);
         }
-        context.schedule(pacer.applyAsLong(readBytes), () -> {
+        stepDueNanos += pacer.applyAsLong(readBytes);
+        context.schedule(Math.max(0, stepDueNanos - context.getNanos()), () -> {
             isStepPending = false;
             startStep();
         });

@@ -26,7 +26,7 @@ final class ScrubPacer {
         unpacedBytes = READS_PER_PASS * usageSupplier.get().usedBytes();
     }
 
-    /** Records a read of {@code byteCount}, and returns the delay before the next. */
+    /** Records a read of {@code byteCount}, and returns the time from its start to that of the next. */
     long computeDelayNanos(long byteCount) {
         DiskUsage usage = usageSupplier.get();
         double minDelayNanos = byteCount * 1e9 / settings.bytesPerSecond();

@@ -53,6 +53,7 @@ public final class StorageHost extends Host {
     private LatencyProfile latency;
     private int writesUntilCrash;
     private @Nullable Counter divergences;
+    private @Nullable Counter importedShards;
     private @Nullable StorageNode storageNode;
 
     StorageHost(TestCluster cluster, String name, String zone) {
@@ -89,6 +90,7 @@ public final class StorageHost extends Host {
     void startProcess(SimulatedNode node) {
         MeterRegistry meters = new SimpleMeterRegistry();
         divergences = meters.counter("keylane.storage.scrub.divergences");
+        importedShards = meters.counter("keylane.storage.imported.shards");
         storageNode = new StorageNode(
                 node,
                 TestCluster.COORDINATOR_ENDPOINTS,
@@ -125,6 +127,11 @@ public final class StorageHost extends Host {
             }
             throw new SimulatedNode.ProcessExit();
         }
+    }
+
+    /** Returns the snapshot copies that the latest process has finished. */
+    public long countImportedShards() {
+        return importedShards == null ? 0 : (long) importedShards.count();
     }
 
     /** Returns the meters of the production store, over all processes of this host. */
