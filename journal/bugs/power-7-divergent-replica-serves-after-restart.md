@@ -13,3 +13,7 @@ Checksum and read errors are not recorded: they cannot give a wrong answer, and 
 
 **The finder's script.** It flips bits in memtables, which the fix of disks-1 detects at the flush, so it now ends as incomplete. Its replacement kills the node, flips the bit in its log, recomputes the checksums and lets it replay them.
 Once the scrub has reported the shards, it restores the log. The trigger and the check are unchanged. It fails on 0.2.0 and without this fix, and a model that wrote neither judged it as strict.
+
+**The replacement as a test.** That script was never committed, and is lost. `DivergentRestartTest` has its steps on simulated nodes with the production store, which the
+two tests above never combined with the scrub. It first requires a wrong read from each of six shards, so it cannot pass without its fault. Without the call of
+`markDivergent` in `DigestServer`, three shards answer wrongly after the restart.
