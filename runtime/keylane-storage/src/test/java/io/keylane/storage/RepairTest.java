@@ -248,7 +248,9 @@ final class RepairTest {
         cluster.replaceDisk("c", new SimulatedDisk());
         for (int round = 0; round < 100; round++) {
             job.runEpochs(10);
-            assertThat(cluster.disks.get("c").listFiles()).filteredOn(name -> name.endsWith(".log")).hasSizeLessThan(16);
+            assertThat(cluster.disks.get("c").listFiles())
+                    .filteredOn(name -> name.endsWith(".log"))
+                    .hasSizeLessThan(16);
         }
 
         assertThat(cluster.isHealthy("c")).isFalse();

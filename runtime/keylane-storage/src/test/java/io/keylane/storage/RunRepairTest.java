@@ -3,6 +3,8 @@ package io.keylane.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.message.EditMessage.JobDeletion;
+import io.keylane.protocol.message.ScrubMessage.DigestRequest;
+import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.runtime.StoreProvider;
@@ -13,8 +15,6 @@ import io.keylane.store.StoreMemory;
 import io.keylane.store.StoreSizes;
 import io.keylane.store.lsm.LsmStateStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.keylane.protocol.message.ScrubMessage.DigestRequest;
-import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -117,7 +117,11 @@ final class RunRepairTest {
         var request = new DigestRequest(1, 1, 0, job.state.completed.epoch(), 1, Long.MIN_VALUE, true);
 
         int elapsedMillis = 0;
-        for (; elapsedMillis < 20_000 && responses.stream().allMatch(response -> response.digest().isEmpty()); elapsedMillis += 100) {
+        for (;
+                elapsedMillis < 20_000
+                        && responses.stream()
+                                .allMatch(response -> response.digest().isEmpty());
+                elapsedMillis += 100) {
             requester.getTransport().sendMessage("a", request);
             cluster.runFor(100);
         }

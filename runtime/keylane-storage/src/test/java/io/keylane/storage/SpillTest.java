@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
+import io.keylane.protocol.message.EditMessage.PurgeRequest;
+import io.keylane.protocol.message.EditMessage.PurgeResponse;
 import io.keylane.protocol.message.RunMessage.RunResponse;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
-import io.keylane.storage.testing.SimulatedDisk;
-import io.keylane.protocol.message.EditMessage.PurgeRequest;
-import io.keylane.protocol.message.EditMessage.PurgeResponse;
 import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.storage.testing.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,7 +122,8 @@ final class SpillTest {
 
         assertThat(cluster.getCount("c", "imported.shards")).isOne();
         assertThat(listFiles(".spill")).isEmpty();
-        assertThat(job.probe.getAcknowledgedShards("c", job.state.completed).isEmpty()).isTrue();
+        assertThat(job.probe.getAcknowledgedShards("c", job.state.completed).isEmpty())
+                .isTrue();
 
         disk.getStore().setFlushSuspended(false);
         cluster.waitUntilHealthy();

@@ -26,7 +26,8 @@ class LongRepairScenarioTest extends Scenario {
     @BeforeEach
     void startJobWithSlowDigests() {
         ClusterConfiguration defaults = ClusterConfiguration.createDefault();
-        StorageSettings storage = defaults.storage().withLog(new StorageSettings.Log(LOG_BYTES / 4, LOG_BYTES, LOG_BYTES));
+        StorageSettings storage =
+                defaults.storage().withLog(new StorageSettings.Log(LOG_BYTES / 4, LOG_BYTES, LOG_BYTES));
         cluster = new TestCluster(new SimulatedCluster(1), defaults.withSettings(defaults.worker(), storage));
         Map<Long, Long> startNanosByBatch = new HashMap<>();
         cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
@@ -98,7 +99,9 @@ class LongRepairScenarioTest extends Scenario {
     private void verifyOneCopyPerShard(StorageHost node) {
         cluster.waitUntilRecovered();
         var store = node.getDisk().getStore();
-        assertThat(node.countImportedShards()).as("copies to %s", node.getName()).isEqualTo(countReplicas(node));
+        assertThat(node.countImportedShards())
+                .as("copies to %s", node.getName())
+                .isEqualTo(countReplicas(node));
         assertThat(Arrays.stream(store.listShards())).noneMatch(store::isUnverified);
         assertThat(getAttempt()).isOne();
     }

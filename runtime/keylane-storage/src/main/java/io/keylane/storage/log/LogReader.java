@@ -67,7 +67,8 @@ public final class LogReader {
             cachedEntry = entry;
             cachedRecord = null;
             try {
-                cachedRecord = readIntactRecord(context.getDisk(), entry.getFileName(), entry.getOffset(), entry.getLength());
+                cachedRecord =
+                        readIntactRecord(context.getDisk(), entry.getFileName(), entry.getOffset(), entry.getLength());
             } catch (IOException exception) {
                 context.getMetrics().corruptions.increment();
                 LOGGER.warn(

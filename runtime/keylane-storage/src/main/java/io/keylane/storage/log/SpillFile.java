@@ -1,9 +1,9 @@
 package io.keylane.storage.log;
 
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.storage.runtime.Disk;
-import io.keylane.api.serialization.ByteWriter;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Locale;
@@ -38,7 +38,9 @@ public final class SpillFile {
     public static void deleteStaleFiles(Disk disk) throws IOException {
         deleteFiles(
                 disk,
-                disk.listFiles().stream().filter(NAME_PATTERN.asMatchPredicate()).toList());
+                disk.listFiles().stream()
+                        .filter(NAME_PATTERN.asMatchPredicate())
+                        .toList());
     }
 
     public static void deleteFiles(Disk disk, Collection<String> names) throws IOException {
@@ -71,7 +73,8 @@ public final class SpillFile {
     public void readBatches(Disk disk, BiConsumer<LogEntry, SegmentBatch> visitor) throws IOException {
         long sequenceNumber = firstSequenceNumber;
         for (long offset = 0; offset < diskBytes; ) {
-            int length = LogCodec.readRecordLength(disk.readBytes(name, offset, LogCodec.HEADER_BYTES), 0, diskBytes - offset, name, offset);
+            int length = LogCodec.readRecordLength(
+                    disk.readBytes(name, offset, LogCodec.HEADER_BYTES), 0, diskBytes - offset, name, offset);
             if (length < 0) {
                 throw new IOException("Checksum mismatch in the header at offset=" + offset);
             }

@@ -125,7 +125,8 @@ final class PeerReplicas {
                 .mapToLong(shard -> shard.isOwned() ? getDurableEpoch(shard) : 0)
                 .toArray();
         boolean isDiscarding = trimmer.isDiskFull()
-                || job.getShards().stream().anyMatch(shard -> !shard.hasUnflushedSpill() && hasDiscardedSegments(shard, durableEpochs));
+                || job.getShards().stream()
+                        .anyMatch(shard -> !shard.hasUnflushedSpill() && hasDiscardedSegments(shard, durableEpochs));
         shardsByPeer.forEach((peer, shards) -> context.sendMessage(
                 peer,
                 new ReplicaReport(

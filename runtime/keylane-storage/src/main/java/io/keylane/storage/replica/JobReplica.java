@@ -367,8 +367,7 @@ public final class JobReplica {
             if (shard.state != State.LIVE || !shard.spillFiles.isEmpty()) {
                 continue;
             }
-            for (int count = 0; count < DEFERRED_BATCH_SEGMENT_COUNT && !shard.deferred.isEmpty();
-                    count++) {
+            for (int count = 0; count < DEFERRED_BATCH_SEGMENT_COUNT && !shard.deferred.isEmpty(); count++) {
                 StagedSegment segment = shard.deferred.removeFirst();
                 deferredSequenceNumber = segment.logEntry().getSequenceNumber();
                 applier.enqueueSegment(segment);

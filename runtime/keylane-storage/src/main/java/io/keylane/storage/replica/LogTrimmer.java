@@ -95,7 +95,9 @@ public final class LogTrimmer {
         boolean isLarge = isPurging() || getWeightBytes() > Math.min(getRetainedBytes(), getFlushBytes(0));
         if (isPolling
                 || !isDue
-                || (!hasDiscardedSegments && job.getSpiller().isIdle() && (!isLarge || log.getFiles().size() < 2))) {
+                || (!hasDiscardedSegments
+                        && job.getSpiller().isIdle()
+                        && (!isLarge || log.getFiles().size() < 2))) {
             return;
         }
         isPolling = true;
@@ -327,7 +329,7 @@ public final class LogTrimmer {
                     && (isPurging()
                             || hasDiscardedSegments(shard)
                             || (shard.hasUnflushedSpill() && !shard.spilled.isAfter(shard.applied))
- || exceedsFlushLimit(shard))) {
+                            || exceedsFlushLimit(shard))) {
                 storeShards.add(shard.getStoreShard());
             }
         }
@@ -342,7 +344,8 @@ public final class LogTrimmer {
     private static boolean hasDiscardedSegments(ShardReplica shard) {
         return shard.state == ShardReplica.State.LIVE
                 && shard.applied.isAfter(shard.getLogFloor())
-                && shard.getHistory().getSegmentFloorEpoch() > shard.getLogFloor().epoch();
+                && shard.getHistory().getSegmentFloorEpoch()
+                        > shard.getLogFloor().epoch();
     }
 
     private boolean exceedsFlushLimit(ShardReplica shard) {

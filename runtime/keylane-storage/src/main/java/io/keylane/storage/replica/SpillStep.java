@@ -58,7 +58,11 @@ final class SpillStep {
                         shard,
                         shard.generation,
                         new ArrayList<>(),
-                        new SpillFile(jobId, shard.getIndex(), fileNumber, entries.get(0).getSequenceNumber())));
+                        new SpillFile(
+                                jobId,
+                                shard.getIndex(),
+                                fileNumber,
+                                entries.get(0).getSequenceNumber())));
         output.segments.add(segment);
         for (LogEntry entry : entries) {
             transfers.add(new Transfer(entry, output.file));

@@ -18,6 +18,7 @@ import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.StoreMemory;
 import io.keylane.store.StoreSizes;
 import io.keylane.store.testing.SimulatedStoreDisk;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard has reclaimed stays deleted in copies, caches and files, whether or not a merge has removed it. */
 class ReclamationTest {
@@ -154,14 +157,17 @@ class ReclamationTest {
                 .isNegative();
     }
 
-    @Test
-    void omitsReclaimedEntriesFromEntryCache() {
+    /** With {@code isMerged}, so much expires that a merge frees its space. Otherwise the entry stays in its run. */
+    @ParameterizedTest(name = "isMerged={0}")
+    @ValueSource(booleans = {false, true})
+    void omitsReclaimedEntriesFromEntryCache(boolean isMerged) {
         ManualRuntime runtime = new ManualRuntime();
         MeterRegistry meters = new SimpleMeterRegistry();
         try (StateStore store = LsmStateStore.open(
                 new SimulatedStoreDisk(), new StoreMemory(16 << 20, 1 << 20), 1, StoreSizes.DEFAULT, runtime, meters)) {
             Segment segment = new Segment().put("expiring", "value", 100);
-            IntStream.range(0, 20).forEach(index -> segment.put("large" + index, LARGE_VALUE));
+            IntStream.range(0, 20)
+                    .forEach(index -> segment.put("large" + index, LARGE_VALUE, isMerged ? 100 : 1_000_000));
             store.applySegment(0, createPosition(1, 0), segment.encode());
             store.requestFlush();
             for (int round = 0; round < 20; round++) {
@@ -172,9 +178,18 @@ class ReclamationTest {
             assertThat(readValue(store, 0, "expiring")).isEqualTo("value");
             assertThat(meters.counter("keylane.store.disk.reads").count()).isEqualTo(readCount);
 
+            Gauge usedBytes = meters.get("keylane.store.disk.used.bytes").gauge();
+            double initialBytes = usedBytes.value();
+
             store.applySegment(0, createPosition(2, 100), new byte[0]);
+            if (isMerged) {
+                store.requestFlush();
+                runtime.runFor(Duration.ofSeconds(2));
+                assertThat(usedBytes.value()).as("bytes after the merge").isLessThan(initialBytes / 10);
+            }
             store.applySegment(0, createPosition(3, 0), new byte[0]);
 
+            assertThat(scanShard(store, 0)).doesNotContainKey("expiring").hasSize(isMerged ? 0 : 20);
             for (int round = 0; round < 20; round++) {
                 assertThat(readValue(store, 0, "expiring")).isNull();
                 store.requestFlush();
