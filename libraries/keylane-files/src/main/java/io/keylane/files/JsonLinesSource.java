@@ -1,5 +1,6 @@
 package io.keylane.files;
 
+import io.keylane.api.connector.LocalPaths;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
@@ -20,7 +21,7 @@ public final class JsonLinesSource<T> implements Source<T> {
     private @Nullable List<PartitionOffset> partitions;
 
     private JsonLinesSource(Path path, JsonFormat<T> format, boolean isSequential) {
-        this.path = path.toAbsolutePath().normalize();
+        this.path = LocalPaths.requireLocalPath(path).toAbsolutePath().normalize();
         this.format = format;
         this.isSequential = isSequential;
     }

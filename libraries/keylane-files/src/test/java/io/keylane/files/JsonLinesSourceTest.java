@@ -462,6 +462,19 @@ class JsonLinesSourceTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"s3://bucket/x, s3", "file:///data, file", "hdfs:/data, hdfs", "GS://, GS", "jdbc:h2://host, jdbc"})
+    void refusesUriInSourceAndSink(String uri, String scheme) {
+        assertThatThrownBy(() -> JsonLinesSource.create(Path.of(uri), FORMAT)).hasMessageEndingWith("scheme " + scheme);
+        assertThatThrownBy(() -> JsonLinesSink.create(Path.of(uri), FORMAT)).hasMessageEndingWith("scheme " + scheme);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup-12:30", "a:b/c", "./s3:/bucket", "/s3:/bucket", "12:/x"})
+    void acceptsLocalPathWithColon(String path) {
+        assertThatCode(() -> JsonLinesSource.create(Path.of(path), FORMAT)).doesNotThrowAnyException();
+    }
+
     @Test
     void refusesMissingInput() {
         assertThatThrownBy(() -> readRows(directory)).hasMessageContaining("has no file");

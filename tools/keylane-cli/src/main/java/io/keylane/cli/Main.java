@@ -1,5 +1,7 @@
 package io.keylane.cli;
 
+import java.nio.file.Path;
+import io.keylane.api.connector.LocalPaths;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.cli.command.CheckpointsCommand;
 import io.keylane.cli.command.ClusterCommand;
@@ -74,11 +76,20 @@ public final class Main {
         CommandLine root = new CommandLine(new Main());
         ServiceLoader.load(Subcommand.class).forEach(root::addSubcommand);
         return root.setUsageHelpWidth(110)
+                .registerConverter(Path.class, Main::convertPath)
                 // A key or a job argument may start with @.
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception, List.of(arguments)))
                 .setExecutionExceptionHandler(
                         (exception, commandLine, result) -> reportFailure(exception, commandLine));
+    }
+
+    private static Path convertPath(String text) {
+        try {
+            return LocalPaths.parsePath(text);
+        } catch (IllegalArgumentException exception) {
+            throw new CommandLine.TypeConversionException(exception.getMessage());
+        }
     }
 
     private static int reportUsageError(ParameterException exception, List<String> arguments) {

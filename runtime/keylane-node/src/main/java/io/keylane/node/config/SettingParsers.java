@@ -1,5 +1,6 @@
 package io.keylane.node.config;
 
+import io.keylane.api.connector.LocalPaths;
 import io.keylane.protocol.NodeEndpoint;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -111,7 +112,7 @@ public final class SettingParsers {
 
     /** Parses a path. {@link ConfigurationFile} resolves a relative one against the directory of its file. */
     public static Path parsePath(String text) {
-        return Path.of(parseNonEmptyText(text));
+        return LocalPaths.parsePath(parseNonEmptyText(text));
     }
 
     /** Parses {@code name@host:port,...}; an IPv6 host is in brackets. */

@@ -1,5 +1,6 @@
 package io.keylane.launcher.process;
 
+import io.keylane.api.connector.LocalPaths;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.node.StartupException;
@@ -31,12 +32,24 @@ public final class Jobs {
                 Path path = Path.of(entry).toAbsolutePath().normalize();
                 boolean isWildcard = path.endsWith("*");
                 if (!Files.exists(isWildcard ? path.resolveSibling("") : path)) {
+                    refuseUri(classPath, entry);
                     throw new StartupException("--class-path entry %s does not exist".formatted(path));
                 }
                 entries.addAll(isWildcard ? listJars(path.resolveSibling("")) : List.of(path.toString()));
             }
         }
         return entries;
+    }
+
+    /** The separator of a class path splits a URI, so that its scheme becomes a {@code missingEntry}. */
+    private static void refuseUri(String classPath, String missingEntry) {
+        try {
+            if (classPath.contains(missingEntry + "://")) {
+                LocalPaths.parsePath(missingEntry + "://");
+            }
+        } catch (IllegalArgumentException exception) {
+            throw new StartupException("--class-path: " + exception.getMessage(), exception);
+        }
     }
 
     /** Builds the graph of a job from the resolved {@code classPath}, or else from the distribution's {@code jobs/}. */

@@ -58,6 +58,12 @@ class JobsTest {
     }
 
     @Test
+    void namesSchemeOfUriInClassPath() {
+        assertThatThrownBy(() -> Jobs.resolveClassPath(List.of(installedJar + ":s3://bucket/job.jar")))
+                .hasMessageEndingWith("unsupported scheme s3");
+    }
+
+    @Test
     void leavesClassesOfJobVisibleToItsConnectors() {
         assertLoadResult(List.of(), "version-1");
 

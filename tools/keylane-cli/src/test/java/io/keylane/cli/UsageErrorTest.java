@@ -1,0 +1,25 @@
+package io.keylane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class UsageErrorTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"savepoint create --dir missing s3://bucket/x", "savepoint create --dir missing --base=s3://bucket/x new",
+        "savepoint verify s3://bucket/x", "state import --dir missing s3://bucket/x", "status --config s3://bucket/x"})
+    void refusesUriAsPath(String command) {
+        assertThat(readUsageError(command)).contains("unsupported scheme s3");
+    }
+
+    private static String readUsageError(String command) {
+        StringWriter errors = new StringWriter();
+        assertThat(Main.createCommandLine().setErr(new PrintWriter(errors)).execute(command.split(" ", -1)))
+                .isEqualTo(CommandLine.ExitCode.USAGE);
+        return errors.toString();
+    }
+}
