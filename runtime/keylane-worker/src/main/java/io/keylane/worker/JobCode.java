@@ -2,6 +2,7 @@ package io.keylane.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.OutputStream;
 import io.keylane.api.Job;
 import io.keylane.node.StartupException;
 import java.io.File;
@@ -33,7 +34,7 @@ import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
-import java.util.zip.ZipEntry;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 
@@ -83,16 +84,35 @@ public final class JobCode {
         return type.getName().replace('.', '/') + ".class";
     }
 
-    /** Returns the hash of {@code job} in this process. Outside a distribution, it covers only the job's own entry. */
+    /** Returns the hash of {@code job} in this process. */
     static String computeHash(Job job) {
+        Path jobEntry = findEntry(job);
+        return computeHash(jobEntry, listProcessEntries(jobEntry));
+    }
+
+    /** Refuses a class path directory that contains {@code dataDirectory}, because each worker would have another version of the job. */
+    static void requireSeparateData(List<Path> entries, Path dataDirectory) {
+        for (Path entry : entries) {
+            try {
+                if (dataDirectory.toFile().getCanonicalFile().toPath().startsWith(entry)) {
+                    throw new StartupException(("The class path directory %s contains node.data-directory=%s, but all its files are part of the job's"
+                            + " version. Put the job's classes and resources into a directory or jar of their own")
+                            .formatted(entry, dataDirectory));
+                }
+            } catch (IOException exception) {
+                throw describeFailure(entry, exception);
+            }
+        }
+    }
+
+    /** Returns the real paths of the entries that the hash covers. Outside a distribution, that is only {@code jobEntry}. */
+    static List<Path> listProcessEntries(Path jobEntry) {
         String home = System.getProperty("keylane.home");
         List<Path> classPath = Arrays.stream(
                         System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .map(Path::of)
                 .toList();
-        Path jobEntry = findEntry(job);
-        return computeHash(
-                jobEntry, home == null ? List.of() : selectReachableEntries(jobEntry, classPath, Path.of(home)));
+return home == null ? List.of(jobEntry) : selectReachableEntries(jobEntry, classPath, Path.of(home));
     }
 
     /**
@@ -214,33 +234,34 @@ public final class JobCode {
     private static Map<String, Long> readJarChecksums(Path jar) throws IOException {
         Map<String, Long> checksums = new TreeMap<>();
         try (var zipFile = new ZipFile(jar.toFile())) {
-            zipFile.stream().filter(JobCode::isContent).forEach(file -> checksums.put(file.getName(), file.getCrc()));
+            zipFile.stream().filter(file -> !file.isDirectory() && isContent(file.getName())).forEach(file -> checksums.put(file.getName(), file.getCrc()));
         }
         return checksums;
     }
 
-    private static boolean isContent(ZipEntry file) {
-        return !file.isDirectory() && !BUILD_METADATA.matcher(file.getName()).matches();
+    private static boolean isContent(String name) {
+        return !BUILD_METADATA.matcher(name).matches();
     }
 
-    /** Only classes count: a directory may also hold a machine's configuration, or data. */
     private static Map<String, Long> readDirectoryChecksums(Path directory) throws IOException {
         Map<String, Long> checksums = new TreeMap<>();
         Files.walkFileTree(
                 directory, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<Path>() {
                     @Override
                     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                        if (attributes.isRegularFile() && file.toString().endsWith(".class")) {
-                            var checksum = new CRC32();
-                            checksum.update(Files.readAllBytes(file));
-                            checksums.put(directory.relativize(file).toString(), checksum.getValue());
+                        String name = directory.relativize(file).toString();
+                        if (attributes.isRegularFile() && isContent(name) && Files.isReadable(file)) {
+                            try (var input = new CheckedInputStream(Files.newInputStream(file), new CRC32())) {
+                                input.transferTo(OutputStream.nullOutputStream());
+                                checksums.put(name, input.getChecksum().getValue());
+                            }
                         }
                         return FileVisitResult.CONTINUE;
                     }
 
                     @Override
                     public FileVisitResult visitFileFailed(Path file, IOException failure) {
-                        // No class loads from a deleted or unreadable file.
+                        // Nothing loads from a deleted or unreadable file.
                         return FileVisitResult.CONTINUE;
                     }
                 });

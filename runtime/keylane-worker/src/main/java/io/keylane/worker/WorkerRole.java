@@ -1,5 +1,6 @@
 package io.keylane.worker;
 
+import io.keylane.node.config.CommonSettings;
 import io.keylane.api.Job;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.engine.keyed.RedactedException;
@@ -63,6 +64,7 @@ public final class WorkerRole implements NodeRole {
     static PreparedJob prepareJob(Configuration configuration) {
         RedactedException.setShowsMessages(configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
         Job job = JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
+        JobCode.requireSeparateData(JobCode.listProcessEntries(JobCode.findEntry(job)), configuration.get(CommonSettings.DATA_DIRECTORY));
         String codeHash = JobCode.computeHash(job);
         try {
             PreparedJob prepared = awaitConnectors(job, configuration);

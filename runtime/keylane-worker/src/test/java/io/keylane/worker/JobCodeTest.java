@@ -2,6 +2,7 @@ package io.keylane.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,13 +51,25 @@ class JobCodeTest {
     }
 
     @Test
-    void coversOnlyClassesOfDirectory() throws IOException {
-        Files.writeString(home.resolve("Job.class"), "1");
-        String hash = JobCode.computeHash(home, List.of());
-        Files.writeString(home.resolve("output.jsonl"), "{}");
-        assertThat(JobCode.computeHash(home, List.of())).isEqualTo(hash);
-        Files.writeString(home.resolve("Job.class"), "2");
-        assertThat(JobCode.computeHash(home, List.of())).isNotEqualTo(hash);
+    void hashesDirectoryLikeJar() throws IOException {
+        Path classes = Files.createDirectories(home.resolve("classes/META-INF")).getParent();
+        Files.writeString(classes.resolve("Job.class"), "1");
+        Files.writeString(classes.resolve("limit.txt"), "1");
+        Files.writeString(classes.resolve("META-INF/MANIFEST.MF"), "1");
+        String jarHash = JobCode.computeHash(writeJar("job.jar", Map.of("Job.class", "1", "limit.txt", "1")), List.of());
+        assertThat(JobCode.computeHash(classes, List.of())).isEqualTo(jarHash);
+
+        Files.writeString(classes.resolve("limit.txt"), "2");
+        assertThat(JobCode.computeHash(classes, List.of())).isNotEqualTo(jarHash);
+    }
+
+    @Test
+    void refusesDataDirectoryInClassPathDirectory() throws IOException {
+        Path root = home.toRealPath();
+        JobCode.requireSeparateData(List.of(root.resolve("classes")), root.resolve("cluster/worker-0"));
+
+        assertThatThrownBy(() -> JobCode.requireSeparateData(List.of(root), root.resolve("cluster/worker-0")))
+                .hasMessageContaining("contains node.data-directory");
     }
 
     @Test

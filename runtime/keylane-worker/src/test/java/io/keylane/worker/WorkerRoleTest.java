@@ -3,6 +3,8 @@ package io.keylane.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.keylane.node.config.CommonSettings;
+import java.util.stream.Stream;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.node.StartupException;
@@ -86,7 +88,9 @@ class WorkerRoleTest {
     }
 
     private static Configuration createConfiguration(String... assignments) {
-        return ConfigurationFile.fromOverrides(List.of(assignments), new WorkerRole().getSettings());
+        return ConfigurationFile.fromOverrides(
+                Stream.concat(Stream.of("node.data-directory=data"), Stream.of(assignments)).toList(),
+                Stream.concat(CommonSettings.ALL.stream(), new WorkerRole().getSettings().stream()).toList());
     }
 
     private static void assertStartupError(ThrowingCallable call, String... expectedTexts) {
