@@ -7,13 +7,15 @@
 **Cause.** The former called each node's port, also for a dead node. The copy's log lists the same savepoints.
 
 **Fix.** Only the cluster's own live nodes are called.
-`cluster.json` keeps the paths from which the directory was copied or moved, and each listed savepoint the security directory of its command. If a path that the directory has left since then still has a cluster with the same `cluster.id`, the erasure leaves the savepoint unchanged, names it and exits with 1.
-It cannot tell which of the two will stay in use. `--savepoint` rewrites it all the same.
+Each listed savepoint has the security directory of its command. If a local cluster now has another one, an erasure leaves the savepoint unchanged, names it and exits with 1.
+`--savepoint` rewrites it all the same. A savepoint whose writer is unknown counts as another path's only if `cluster.json` records a copy or move.
+Deployments are exempt: there the path differs between the operators' machines, and not between copies.
 
 **First attempt.** The rewrite was kept and documented, because a copy may replace its original. But the original then lost a key without any error.
 
-**What remains.** A copy whose original has since been moved cannot be told from a directory that was restored from a backup, and rewrites the savepoints. `CopiedClusterTest` has the expected failure.
+**Second attempt.** The erasure searched the former paths for a cluster with the same `cluster.id`. It missed an original that had since moved, and rewrote its savepoints.
+Without the search, a directory that was only moved needs `--savepoint` too.
 
-**Tests.** `LocalClusterTest.sendsNoLatencyToPortOfDeadNode`, `listsOriginalOnlyForSavepointsFromBeforeCopy` and `listsNoOriginalIfFormerPathHasAnotherCluster`.
+**Tests.** `LocalClusterTest.sendsNoLatencyToPortOfDeadNode`, `attributesSavepointFromBeforeCopyToOtherPathAfterOriginalHasMoved` and `attributesSavepointOfUnknownWriterToOtherPathOnlyAfterCopy`.
 
 **Cost.** One more field in `cluster.json` and in each entry of the list of savepoints.

@@ -84,9 +84,7 @@ final class EraseCommand implements Callable<Integer> {
                     target.getJobName(),
                     graph,
                     Duration.ofSeconds(timeoutSeconds),
-                    location -> cluster == null
-                            ? LocalCluster.listOriginals(client.getAccess(), location)
-                            : cluster.listOriginals(location));
+                    location -> LocalCluster.mayBeFromOtherPath(client.getAccess(), location));
             if (!nodeNames.isEmpty()) {
                 eraser.recordStorageNodes(nodeNames);
             }

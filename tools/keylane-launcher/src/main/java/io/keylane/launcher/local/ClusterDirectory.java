@@ -148,42 +148,17 @@ public final class ClusterDirectory {
     }
 
     /**
-     * Returns the former paths of this directory that still hold the same cluster, and that it has left since a command
-     * ran with {@code securityDirectory}. That is a canonical path; an unknown one counts as the oldest.
+     * Returns whether a command that ran with {@code securityDirectory} may have used another path of this cluster. That is a canonical path,
+     * or empty if it is unknown.
      */
-    List<Path> listOriginalsSince(String securityDirectory) {
+    boolean mayBeOtherPath(String securityDirectory) {
         try {
-            List<Path> roots = Stream.concat(
-                            readManifest().formerDirectories().stream().map(Path::of), Stream.of(root))
-                    .toList();
-            List<Path> originals = new ArrayList<>();
-            for (Path path : roots) {
-                ClusterDirectory other = new ClusterDirectory(path);
-                if (other.getSecurityDirectory().toFile().getCanonicalPath().equals(securityDirectory)) {
-                    originals.clear();
-                }
-                if (!isRoot(path) && mayHaveSameCluster(other)) {
-                    originals.add(path);
-                }
-            }
-            return originals;
+            return securityDirectory.isEmpty()
+                    ? !readManifest().formerDirectories().isEmpty()
+                    : !securityDirectory.equals(getSecurityDirectory().toFile().getCanonicalPath());
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-    }
-
-    /** A directory that cannot be read may have it. */
-    private boolean mayHaveSameCluster(ClusterDirectory other) {
-        try {
-            return !Files.notExists(other.getManifestFile())
-                    && Files.mismatch(getClusterIdFile(), other.getClusterIdFile()) < 0;
-        } catch (IOException exception) {
-            return true;
-        }
-    }
-
-    private Path getClusterIdFile() {
-        return getSecurityDirectory().resolve(ClusterCredentials.CLUSTER_ID_FILE);
     }
 
     private boolean isRoot(Path path) throws IOException {

@@ -52,19 +52,11 @@ public final class LocalCluster {
         return directory.readManifest();
     }
 
-    /** Returns the clusters of which this one is a copy, and that have listed {@code savepoint} too. */
-    public List<Path> listOriginals(SavepointLocation savepoint) {
-        return directory.listOriginalsSince(savepoint.securityDirectory());
-    }
-
-    /**
-     * Returns the clusters that may need {@code savepoint} too, if {@code access} has the security directory of a local
-     * cluster that is their copy.
-     */
-    public static List<Path> listOriginals(ClusterAccess access, SavepointLocation savepoint) {
+    /** Returns whether {@code access} is that of a local cluster, and {@code savepoint} may have been written under another path of its directory. */
+    public static boolean mayBeFromOtherPath(ClusterAccess access, SavepointLocation savepoint) {
         var owner =
                 new ClusterDirectory(access.securityDirectory().toAbsolutePath().resolveSibling(""));
-        return owner.hasManifest() ? owner.listOriginalsSince(savepoint.securityDirectory()) : List.of();
+        return owner.hasManifest() && owner.mayBeOtherPath(savepoint.securityDirectory());
     }
 
     /** Returns the settings that tools need to reach the cluster and to load its job. */

@@ -99,31 +99,19 @@ class LocalClusterTest {
     }
 
     @Test
-    void listsOriginalOnlyForSavepointsFromBeforeCopy(@TempDir Path parent) throws IOException {
-        ClusterDirectory moved = copyCluster(directory, parent.resolve("moved"));
-        Files.delete(directory.getRoot().resolve("cluster.json"));
-        ClusterDirectory copy = copyCluster(moved, parent.resolve("copy"));
+    void attributesSavepointFromBeforeCopyToOtherPathAfterOriginalHasMoved(@TempDir Path parent) throws IOException {
+        ClusterDirectory original = copyCluster(directory, parent.resolve("original"));
+        ClusterDirectory copy = copyCluster(original, parent.resolve("copy"));
+        Files.move(original.getRoot(), parent.resolve("moved"));
 
-        assertThat(copy.listOriginalsSince("")).containsExactly(moved.getRoot());
-        assertThat(listOriginals(copy, directory)).containsExactly(moved.getRoot());
-        assertThat(listOriginals(copy, moved)).containsExactly(moved.getRoot());
-        assertThat(listOriginals(copy, copy)).isEmpty();
-        assertThat(listOriginals(moved, directory)).isEmpty();
+        assertThat(copy.mayBeOtherPath(original.getSecurityDirectory().toString())).isTrue();
+        assertThat(copy.mayBeOtherPath(copy.getSecurityDirectory().toString())).isFalse();
     }
 
     @Test
-    void listsNoOriginalIfFormerPathHasAnotherCluster(@TempDir Path parent) throws IOException {
-        ClusterDirectory moved = copyCluster(directory, parent.resolve("moved"));
-        ClusterDirectory.deleteRecursively(directory.getRoot());
-        cluster.prepareCluster(SPEC);
-
-        assertThat(listOriginals(moved, directory)).isEmpty();
-    }
-
-    private static List<Path> listOriginals(ClusterDirectory target, ClusterDirectory savepointWriter)
-            throws IOException {
-        return target.listOriginalsSince(
-                savepointWriter.getSecurityDirectory().toFile().getCanonicalPath());
+    void attributesSavepointOfUnknownWriterToOtherPathOnlyAfterCopy(@TempDir Path parent) throws IOException {
+        assertThat(copyCluster(directory, parent.resolve("copy")).mayBeOtherPath("")).isTrue();
+        assertThat(directory.mayBeOtherPath("")).isFalse();
     }
 
     /** Also prepares a start of the copy, which rewrites its manifest. */

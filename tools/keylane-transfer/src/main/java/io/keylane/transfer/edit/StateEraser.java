@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -44,17 +44,17 @@ public final class StateEraser {
     private final String jobName;
     private final JobGraph graph;
     private final Duration purgeTimeout;
-    private final Function<SavepointLocation, List<Path>> originalFinder;
+    private final Predicate<SavepointLocation> isFromOtherPath;
     private final ProgressReporter progress = new ProgressReporter("Erasing");
 
-    /** {@code originalFinder} returns the clusters of which this one is a copy, and that may need a savepoint unchanged. */
+    /** {@code isFromOtherPath} selects the savepoints from before a copy or move of the cluster, which its original may need unchanged. */
     public StateEraser(
             ClusterClient client,
             String jobName,
             JobGraph graph,
             Duration purgeTimeout,
-            Function<SavepointLocation, List<Path>> originalFinder) {
-        this.originalFinder = originalFinder;
+            Predicate<SavepointLocation> isFromOtherPath) {
+        this.isFromOtherPath = isFromOtherPath;
         this.client = client;
         this.jobName = jobName;
         this.graph = graph;
@@ -165,7 +165,7 @@ public final class StateEraser {
             throws IOException {
         Set<Path> directories = new LinkedHashSet<>(namedSavepoints);
         Set<String> unreachedSavepoints = new LinkedHashSet<>();
-        Map<Path, List<Path>> originalsBySavepoint = new LinkedHashMap<>();
+        Set<Path> sharedSavepoints = new LinkedHashSet<>();
         for (SavepointLocation location : client.listSavepoints(jobName)) {
             if (location.equals(SavepointLocation.UNLISTED)) {
                 failures.add(
@@ -180,9 +180,8 @@ public final class StateEraser {
             } catch (StartupException timeout) {
                 failure = timeout.getMessage();
             }
-            List<Path> originals = originalFinder.apply(location);
-            if (failure == null && !originals.isEmpty()) {
-                originalsBySavepoint.put(Path.of(location.path()), originals);
+            if (failure == null && isFromOtherPath.test(location)) {
+                sharedSavepoints.add(Path.of(location.path()));
             } else if (failure == null) {
                 directories.add(Path.of(location.path()));
                 if (!RegisteredSavepoints.isRegisteredDirectory(location)) {
@@ -195,11 +194,12 @@ public final class StateEraser {
                 unreachedSavepoints.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
             }
         }
-        originalsBySavepoint.keySet().removeAll(directories);
-        originalsBySavepoint.forEach((savepoint, originals) -> failures.add(
-                ("the savepoint %s, which is unchanged, since it may also belong to %s, of which this cluster is a copy."
-                                + " Name it with --savepoint to rewrite it for both, or run 'keylane savepoint forget' on this cluster")
-                        .formatted(savepoint, originals)));
+        sharedSavepoints.removeAll(directories);
+        sharedSavepoints.forEach(savepoint -> failures.add(
+                ("the savepoint %s, which is unchanged, since it precedes a copy or move of this cluster's directory,"
+ + " and may also belong to the original."
+                                + " Name it with --savepoint to rewrite it, or run 'keylane savepoint forget' on this cluster")
+                        .formatted(savepoint)));
         Set<Integer> allMatchedIndexes = new HashSet<>();
         for (Path directory : directories) {
             try {
