@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the runs of a pinned checkpoint from all storage nodes at once. It skips the runs that the directory has intact,
- * and links those that an earlier savepoint has intact.
+ * such as the links of {@link BaseRuns}.
  */
 final class RunDownloader implements SharedDownload.Downloader {
     private static final int STREAMS_PER_NODE = 3;
@@ -201,7 +201,7 @@ final class RunDownloader implements SharedDownload.Downloader {
             Path file = RunFile.getPath(directory, shard, run.runId());
             if (!unsyncedFiles.containsKey(file)
                     && !tryKeepFile(file, run.runId())
-                    && !tryLinkBaseFile(file, run.runId())
+                    && !tryCopyBaseFile(file, run.runId())
                     && !tryDownloadRun(connection, nodeName, shard, run.runId())) {
                 return false;
             }
@@ -214,36 +214,17 @@ final class RunDownloader implements SharedDownload.Downloader {
         return true;
     }
 
-    /** Returns whether an earlier command has left {@code file} intact. It deletes nothing: another process may finish the file at any time. */
+    /** Returns whether {@code file} exists and is intact. It deletes nothing: another process may finish the file at any time. */
     private static boolean tryKeepFile(Path file, long runId) throws IOException {
         return Files.exists(file) && RunFile.isIntact(file, runId);
     }
 
-    private boolean tryLinkBaseFile(Path file, long runId) throws IOException {
-        Path baseFile = baseDirectory == null ? null : baseDirectory.resolve(file.getFileName());
-        if (baseFile == null || !Files.exists(baseFile)) {
-            return false;
+    private boolean tryCopyBaseFile(Path file, long runId) throws IOException {
+        RunFileWriter copy = baseDirectory == null ? null : new BaseRuns(baseDirectory).copyFile(file, runId);
+        if (copy != null) {
+            finishFile(file, copy);
         }
-        if (!RunFile.isIntact(baseFile, runId)) {
-            System.err.printf(
-                    "%s is damaged, so the base cannot be restored. Copying its run from the cluster.%n", baseFile);
-            return false;
-        }
-        Path partialFile = RunFile.createPartialPath(file);
-        try {
-            Files.createLink(partialFile, baseFile);
-        } catch (FileSystemException | UnsupportedOperationException linkFailure) {
-            try (RunFileWriter writer = RunFileWriter.createFenced(file, runId, baseFile)) {
-                if (!writer.isComplete()) {
-                    return false;
-                }
-                finishFile(file, writer);
-                return true;
-            }
-        }
-        RunFileWriter.checkFence(partialFile);
-        Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
-        return true;
+        return copy != null;
     }
 
     private boolean tryDownloadRun(BackupConnection connection, String nodeName, int shard, long runId)

@@ -62,7 +62,7 @@ final class RunFileWriter implements Closeable {
      * Deletes the new {@code partialFile}, and fails, if its savepoint is complete. A file that passes precedes the
      * manifest, so the cleanup after the manifest unlinks it, and its writer can neither rename it nor add to the directory.
      */
-    static void checkFence(Path partialFile) throws IOException {
+    private static void checkFence(Path partialFile) throws IOException {
         if (Files.exists(partialFile.resolveSibling(SavepointManifest.FILE_NAME))) {
             Files.deleteIfExists(partialFile);
             throw new NoSuchFileException(partialFile.toString(), null, "Another command has completed the savepoint");

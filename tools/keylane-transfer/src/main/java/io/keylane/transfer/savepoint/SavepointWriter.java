@@ -91,6 +91,9 @@ public final class SavepointWriter {
         String jobName = waitUntilPublished(pin.checkpoint());
         // Before the first file, because an interrupted savepoint holds state too.
         new RegisteredSavepoints(client, jobName).registerSavepoint(directory, pin.jobInstanceId(), pin.checkpoint());
+        if (baseDirectory != null) {
+            new BaseRuns(baseDirectory).linkFiles(directory);
+        }
         long creationEpochMillis = System.currentTimeMillis();
         SavepointRuns runs = downloadShards(new TransferPlan(
                         false,

@@ -123,6 +123,35 @@ class RunFileTest {
     }
 
     @Test
+    void sharesBaseFileOnlyByLinksOfCommand() throws IOException {
+        writeWithInterruptions();
+        Path newDirectory = Files.createDirectory(directory.resolve("new"));
+        Path newFile = newDirectory.resolve(file.getFileName());
+        BaseRuns base = new BaseRuns(directory);
+
+        base.copyFile(newFile, runId).finishFile();
+        assertThat(newFile).hasSameBinaryContentAs(file);
+        assertThat(Files.isSameFile(newFile, file)).isFalse();
+
+        Files.delete(newFile);
+        base.linkFiles(newDirectory);
+        base.linkFiles(newDirectory);
+        assertThat(Files.isSameFile(newFile, file)).isTrue();
+        assertThat(newDirectory).isDirectoryNotContaining(RunFile::isPartialFile);
+    }
+
+    @Test
+    void copiesNoBaseFileIntoCompleteSavepoint() throws IOException {
+        writeWithInterruptions();
+        Path newDirectory = Files.createDirectory(directory.resolve("new"));
+        Files.createFile(newDirectory.resolve(SavepointManifest.FILE_NAME));
+
+        assertThatThrownBy(() -> new BaseRuns(directory).copyFile(newDirectory.resolve(file.getFileName()), runId))
+                .isInstanceOf(NoSuchFileException.class);
+        assertThat(newDirectory).isDirectoryNotContaining(RunFile::isRunFile);
+    }
+
+    @Test
     void replacesDamagedFileByRename() throws IOException {
         Files.write(file, new byte[100]);
 
