@@ -1,5 +1,6 @@
 package io.keylane.worker;
 
+import java.util.Map;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -33,11 +34,6 @@ public final class WorkerConfiguration {
     private static final int HEAP_BYTES_PER_PENDING_BYTE = 4;
     private static final TaskLimits DEFAULT_LIMITS = TaskLimits.createDefault(MIN_TASK_CACHE_BYTES);
 
-    private static final String CREDENTIAL_NAME =
-            "(?is)(?:password|secret|token|jaas|credential|user\\.info|keystore\\.key)";
-    private static final Pattern CREDENTIAL_ASSIGNMENT = Pattern.compile(CREDENTIAL_NAME + "[^=:]*[=:](.+)");
-    private static final Pattern CREDENTIAL_OPTION = Pattern.compile("-[^=]*" + CREDENTIAL_NAME);
-
     public static final Setting<String> JOB = new Setting<>(
             "worker.job", null, "The name of a job on the class path.", SettingParsers::parseNonEmptyText);
     public static final Setting<Optional<String>> JOB_NAME = new Setting<>(
@@ -62,7 +58,7 @@ public final class WorkerConfiguration {
     public static final Setting<Boolean> SHOW_EXCEPTION_MESSAGES = new Setting<>(
             "worker.show-exception-messages",
             "false",
-            "Whether logs and status show the messages of the job's exceptions, which may quote records.",
+            "Whether logs and status show the messages of the job's exceptions, which may quote records, and the values of its arguments in them.",
             SettingParsers::parseBoolean);
     public static final Setting<Integer> TASKS = new Setting<>(
             "worker.tasks",
@@ -167,18 +163,9 @@ public final class WorkerConfiguration {
         return graph;
     }
 
-    /** Hides the credentials among {@code arguments} in {@code message}, since a job's parser may quote what it refuses. */
-    public static String maskCredentials(String message, List<String> arguments) {
-        String masked = message;
-        for (int index = 0; index < arguments.size(); index++) {
-            String argument = arguments.get(index);
-            Matcher assignment = CREDENTIAL_ASSIGNMENT.matcher(argument);
-            boolean followsOption = index > 0
-                    && CREDENTIAL_OPTION.matcher(arguments.get(index - 1)).matches();
-            String credential = followsOption ? argument : assignment.find() ? assignment.group(1) : "";
-            masked = credential.isEmpty() ? masked : masked.replace(credential, "(not shown)");
-        }
-        return masked;
+    /** Returns the value of {@link #SHOW_EXCEPTION_MESSAGES} in {@code settings}, which are not validated yet. */
+    public static boolean showsExceptionMessages(Map<String, String> settings) {
+        return Boolean.parseBoolean(settings.get(SHOW_EXCEPTION_MESSAGES.name()));
     }
 
     static WorkerSettings createWorkerSettings(Configuration configuration) {

@@ -63,6 +63,7 @@ public final class WorkerRole implements NodeRole {
 
     static PreparedJob prepareJob(Configuration configuration) {
         RedactedException.setShowsMessages(configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
+        RedactedException.setJobArguments(configuration.get(WorkerConfiguration.JOB_ARGUMENTS));
         Job job = JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
         JobCode.requireSeparateData(JobCode.listProcessEntries(JobCode.findEntry(job)), configuration.get(CommonSettings.DATA_DIRECTORY));
         String codeHash = JobCode.computeHash(job);
@@ -79,16 +80,11 @@ public final class WorkerRole implements NodeRole {
                     prepared.sinkPartitionCounts(),
                     prepared.keyMovements());
         } catch (Exception exception) {
-            // No record has been read yet, and this class is how a job refuses its arguments.
-            String description = exception instanceof IllegalArgumentException
-                    ? RedactedException.limitLength(String.valueOf(exception.getMessage()))
-                    : RedactedException.describeConnectorFailure(exception);
             throw new StartupException(
                     "Cannot start job '%s': %s"
                             .formatted(
                                     job.getName(),
-                                    WorkerConfiguration.maskCredentials(
-                                            description, configuration.get(WorkerConfiguration.JOB_ARGUMENTS))),
+                                    RedactedException.describeStartFailure(exception)),
                     RedactedException.redactException(exception));
         }
     }

@@ -44,6 +44,13 @@ class WorkerRoleTest {
         assertStartupError(() -> prepareJob(JOB, "worker.job-arguments=[\"übrig\"]"), "Topic 'übrig' does not exist");
     }
 
+    @Test
+    void showsValueOfOptionOnlyOnRequest() {
+        String arguments = "worker.job-arguments=[\"--key=s3cret\"]";
+        assertStartupError(() -> prepareJob(JOB, arguments, "worker.show-exception-messages=true"), "'--key=s3cret'");
+        assertStartupError(() -> prepareJob(JOB, arguments), "'--key=<argument 1>'");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"--topic input", "[1]", "[null]", "{}", "[\"a\"] b", "[\"a\""})
     void refusesArgumentsThatAreNotJsonArrayOfStrings(String text) {
@@ -57,6 +64,7 @@ class WorkerRoleTest {
                 "worker.job-arguments [\"s3cret\"]",
                 "worker.job-arguments [\"s3cret\", \"a=b\"]",
                 "worker.job-arguments=[\"ssl.key.password:s3cret\"]",
+                "worker.job-arguments=[\"--api-key=s3cret\"]",
                 "worker.job-arguments=[\"ssl.key.password=s3cret\"]"
             })
     void quotesNoCredentialOfInvalidArguments(String assignment) {

@@ -1,5 +1,8 @@
 package io.keylane.cli;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.keylane.engine.keyed.ArgumentMask;
 import java.nio.file.Path;
 import io.keylane.api.connector.LocalPaths;
 import io.keylane.admin.ClusterUnavailableException;
@@ -96,10 +99,24 @@ public final class Main {
         CommandLine commandLine = exception.getCommandLine();
         PrintWriter errors = commandLine.getErr();
         String message = String.valueOf(exception.getMessage()).replaceFirst("^Error: ", "");
-        errors.println("keylane: " + WorkerConfiguration.maskCredentials(message, arguments));
+        errors.println("keylane: " + createMask(exception, arguments).maskValues(message));
         UnmatchedArgumentException.printSuggestions(exception, errors);
         errors.printf("See \"%s --help\".%n", commandLine.getCommandSpec().qualifiedName());
         return CommandLine.ExitCode.USAGE;
+    }
+
+    /** Any argument may be meant for the job, except the names of commands and the refused value of an option other than a setting. */
+    private static ArgumentMask createMask(ParameterException exception, List<String> arguments) {
+        CommandLine command = exception.getCommandLine();
+        Set<String> shownValues = new HashSet<>(List.of(command.getCommandSpec().qualifiedName().split(" ", -1)));
+        if (exception instanceof UnmatchedArgumentException unmatched && !command.getSubcommands().isEmpty() && !unmatched.isUnknownOption()) {
+            shownValues.addAll(unmatched.getUnmatched().stream().limit(1).toList());
+        } else if (exception.getArgSpec() != null && !exception.getArgSpec().typeInfo().isMap()) {
+            shownValues.add(exception.getValue());
+        }
+        return new ArgumentMask(arguments.stream()
+                .map(argument -> shownValues.contains(argument.replaceFirst("^--[^=]*=", "")) ? "" : argument)
+                .toList());
     }
 
     private static int reportFailure(Exception exception, CommandLine commandLine) {

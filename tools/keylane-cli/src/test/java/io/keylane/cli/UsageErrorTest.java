@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class UsageErrorTest {
@@ -14,6 +15,17 @@ class UsageErrorTest {
         "savepoint verify s3://bucket/x", "state import --dir missing s3://bucket/x", "status --config s3://bucket/x"})
     void refusesUriAsPath(String command) {
         assertThat(readUsageError(command)).contains("unsupported scheme s3");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            cluster start --dir d --job j --api-key=s3cret                | --api-key=<argument 7>
+            cluster strat -- postgres://user:s3cret@database              | 'strat'
+            cluster start --dir d --job j --set worker.job-arguments[s3cret] | --set
+            cluster start --dir d --job j --workers=two -- s3cret         | two
+            """)
+    void masksValuesThatMayBeJobArguments(String command, String expectedText) {
+        assertThat(readUsageError(command)).contains(expectedText).doesNotContain("s3cret");
     }
 
     private static String readUsageError(String command) {

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import io.keylane.api.connector.ConnectorException;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -31,6 +32,7 @@ public final class RedactedException extends RuntimeException {
     private static final String PROTOBUF_ERRORS = "com.google.protobuf.InvalidProtocolBufferException";
 
     private static volatile boolean showsMessages;
+    private static volatile ArgumentMask argumentMask = new ArgumentMask(List.of());
 
     private RedactedException(Throwable original, int remainingCauseCount) {
         super(
@@ -44,6 +46,24 @@ public final class RedactedException extends RuntimeException {
     /** Applies to the whole process. */
     public static void setShowsMessages(boolean isEnabled) {
         showsMessages = isEnabled;
+    }
+
+    /** Applies to the whole process. */
+    public static void setJobArguments(List<String> arguments) {
+        argumentMask = new ArgumentMask(arguments);
+    }
+
+    /** Describes an exception from before the first record. An {@link IllegalArgumentException} is how a job refuses its arguments. */
+    public static String describeStartFailure(Exception exception) {
+        String description = exception instanceof IllegalArgumentException
+                ? String.valueOf(exception.getMessage())
+                : describeConnectorFailure(exception);
+        if (showsMessages) {
+            return limitLength(description);
+        }
+        return limitLength(exception instanceof ConnectorException
+                ? argumentMask.maskValuesExceptNames(description)
+                : argumentMask.maskValues(description));
     }
 
     public static Throwable redactException(Throwable exception) {
@@ -89,12 +109,12 @@ public final class RedactedException extends RuntimeException {
                         .orElse("");
     }
 
-    /** A safe message may quote that of a cause. A job decides itself what its own ConnectorException quotes. */
+    /** A safe message may quote that of a cause. A job decides itself which records its own ConnectorException quotes. */
     private static String redactMessage(Throwable exception, int remainingCauseCount) {
         String message = String.valueOf(exception.getMessage());
         boolean isFromConnector = exception instanceof ConnectorException;
         if (showsMessages || (isFromConnector && !isThrownByKeylane(exception))) {
-            return message;
+            return showsMessages ? message : argumentMask.maskValues(message);
         }
         Throwable cause = exception.getCause();
         for (int remaining = remainingCauseCount - 1; cause != null && remaining >= 0; remaining--) {

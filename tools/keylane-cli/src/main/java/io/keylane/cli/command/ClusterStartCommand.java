@@ -101,7 +101,7 @@ final class ClusterStartCommand implements Runnable {
         if (restored != null && !importPaths.isEmpty()) {
             throw new StartupException("--restore and --import exclude each other");
         }
-        JobGraph graph = Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
+        JobGraph graph = spec.buildGraph();
         cluster.createMaintenance().startWithState(spec, () -> {
             String name = cluster.getJobName(cluster.findWorker(null));
             WorkerConfiguration.confirmRemovals(cluster.loadConfiguration(), graph);

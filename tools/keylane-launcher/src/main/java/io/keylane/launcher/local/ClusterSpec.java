@@ -1,5 +1,8 @@
 package io.keylane.launcher.local;
 
+import io.keylane.launcher.process.Jobs;
+import io.keylane.api.JobGraph;
+import io.keylane.worker.WorkerConfiguration;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import java.util.List;
@@ -29,6 +32,11 @@ public record ClusterSpec(
     public ClusterSpec {
         requireAtLeast("--workers", workerCount, 1);
         requireAtLeast("--tasks-per-worker", tasksPerWorker, 1);
+    }
+
+    /** See {@link Jobs#buildGraph}. */
+    public JobGraph buildGraph() {
+        return Jobs.buildGraph(jobName, jobArguments, jobClassPath, WorkerConfiguration.showsExceptionMessages(settings));
     }
 
     static void requireAtLeast(String option, int value, int minimum) {

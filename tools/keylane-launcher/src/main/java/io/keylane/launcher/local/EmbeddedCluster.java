@@ -63,7 +63,7 @@ public final class EmbeddedCluster {
      */
     public void runJob(ClusterSpec spec) {
         // Each thread of the nodes inherits the class loader that this sets.
-        Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
+        spec.buildGraph();
         Path logFile = directory.getLogFile("run");
         ClusterManifest manifest = directory.runLocked(() -> claimDirectory(spec, logFile));
         redirectErrors(logFile);

@@ -150,7 +150,7 @@ public final class LocalCluster {
 
     /** {@code nodeSettings} returns the settings in which a node differs from {@code spec}. */
     public void startCluster(ClusterSpec spec, Function<LocalNode, Map<String, String>> nodeSettings) {
-        Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
+        spec.buildGraph();
         launcher.launchNodes(
                 () -> {
                     List<LocalNode> nodes = prepareCluster(spec).nodes();

@@ -1,5 +1,11 @@
 package io.keylane.launcher.process;
 
+import java.util.stream.Collectors;
+import java.util.regex.Pattern;
+import java.util.Arrays;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import io.keylane.engine.keyed.ArgumentMask;
 import io.keylane.api.connector.LocalPaths;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
@@ -22,6 +28,8 @@ import java.util.stream.Stream;
 
 /** Loads jobs into the command's own process, to validate their arguments and to use their serializers. */
 public final class Jobs {
+    private static final Pattern STACK_FRAME_BOUNDARY = Pattern.compile("\n(?=\t|Caused by: )");
+
     private Jobs() {}
 
     /** Returns the absolute entries of Java class paths. As for {@code java}, {@code DIR/*} means the jars in DIR. */
@@ -52,14 +60,32 @@ public final class Jobs {
         }
     }
 
-    /** Builds the graph of a job from the resolved {@code classPath}, or else from the distribution's {@code jobs/}. */
-    public static JobGraph buildGraph(String jobName, List<String> arguments, List<String> classPath) {
-        try {
-            return applyToJob(jobName, classPath, job -> JobGraph.buildGraph(job, arguments));
-        } catch (IllegalArgumentException exception) {
-            String message = WorkerConfiguration.maskCredentials(String.valueOf(exception.getMessage()), arguments);
-            throw new StartupException("Job '%s': %s".formatted(jobName, message), exception);
+    /**
+     * Builds the graph of a job from the resolved {@code classPath}, or else from the distribution's {@code jobs/}.
+     *
+     * @param showsArguments whether an error may quote the values of {@code arguments}
+     */
+    public static JobGraph buildGraph(String jobName, List<String> arguments, List<String> classPath, boolean showsArguments) {
+        return applyToJob(jobName, classPath, job -> {
+            try {
+                return JobGraph.buildGraph(job, arguments);
+            } catch (Exception exception) {
+                var mask = new ArgumentMask(showsArguments ? List.of() : arguments);
+                throw new StartupException("Job '%s': %s".formatted(jobName, describeFailure(exception, mask)));
+            }
+        });
+    }
+
+    /** A job refuses its arguments with an {@link IllegalArgumentException}. Any other exception needs its stack trace. */
+    private static String describeFailure(Exception exception, ArgumentMask mask) {
+        if (exception instanceof IllegalArgumentException) {
+            return mask.maskValues(String.valueOf(exception.getMessage()));
         }
+        StringWriter trace = new StringWriter();
+        exception.printStackTrace(new PrintWriter(trace));
+        return Arrays.stream(STACK_FRAME_BOUNDARY.split(trace.toString().strip(), -1))
+                .map(text -> text.startsWith("\tat ") ? text : mask.maskValues(text))
+                .collect(Collectors.joining("\n"));
     }
 
     /** Refuses a {@code classPath} that lacks the job, with which the version in {@code jobs/} would run. */

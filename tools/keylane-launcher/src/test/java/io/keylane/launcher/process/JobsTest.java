@@ -64,6 +64,16 @@ class JobsTest {
     }
 
     @Test
+    void masksArgumentsUnlessTheyAreShown() {
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of("--api-key=s3cret"), List.of(), false))
+                .hasMessageEndingWith("[--api-key=<argument 1>]");
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of("--api-key=s3cret"), List.of(), true))
+                .hasMessageEndingWith("[--api-key=s3cret]");
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of("CountJob", "s3cret"), List.of(), false))
+                .hasMessageContainingAll("at CountJob.defineGraph", "Caused by: java.lang.Exception: <argument 2>");
+    }
+
+    @Test
     void leavesClassesOfJobVisibleToItsConnectors() {
         assertLoadResult(List.of(), "version-1");
 
@@ -95,7 +105,7 @@ class JobsTest {
     }
 
     private static void assertLoadResult(List<String> classPath, String expectedMessage) {
-        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of(), classPath)).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of(), classPath, false)).hasMessageContaining(expectedMessage);
     }
 
     private String buildJar(String name, String className, String version) throws IOException {
@@ -106,7 +116,10 @@ class JobsTest {
                 public class %s implements io.keylane.api.Job {
                     public String getName() { return "count"; }
                     public void defineGraph(io.keylane.api.JobGraph graph, java.util.List<String> arguments) {
-                        throw new IllegalArgumentException("%s");
+                        if (arguments.size() > 1) {
+                            throw new IllegalStateException("Cannot connect", new Exception(arguments.get(1)));
+                        }
+                        throw new IllegalArgumentException("%s " + arguments);
                     }
                 }""".formatted(className, version));
         Path jar = home.resolve(name);

@@ -1,0 +1,81 @@
+package io.keylane.engine.keyed;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Replaces the value of each argument in a message by its number, as in {@code --api-key=<argument 2>}, because any may be a credential.
+ * A short value or a part of a value may also be a word of the message, so it is replaced only after a quote or a separator.
+ */
+public final class ArgumentMask {
+    private static final int MAX_SHORT_VALUE_LENGTH = 3;
+    private static final Pattern OPTION_NAME = Pattern.compile("(--[A-Za-z][\\w.-]*|-[A-Za-z]|--$)(=|$)");
+    private static final Pattern PART_SEPARATOR = Pattern.compile("[\\s=:,;@/?&'\"]+");
+    private static final String PLACEHOLDER = "<argument \\d+>";
+    private static final String WORD_BOUNDARY = "(?:(?<![\\p{L}\\p{N}])|(?![\\p{L}\\p{N}]))";
+
+    /** A text after a quote or an operator, or an element of a list that no word follows. */
+    private static final String QUOTED_TEXT = "(?<=[=:@'\"\\[])%1$s" + WORD_BOUNDARY + "|(?<=[,:] )%1$s(?! ?[\\p{L}\\p{N}])";
+
+    private final List<String> arguments;
+    private final Map<String, Integer> argumentNumbersByText = new HashMap<>();
+    private final Set<String> longValues = new HashSet<>();
+
+    public ArgumentMask(List<String> arguments) {
+        this.arguments = arguments;
+        for (int index = 0; index < arguments.size(); index++) {
+            String value = parseValue(arguments.get(index));
+            addValue(value, index + 1);
+            // The value may be a property.
+            addValue(value.substring(value.indexOf('=') + 1), index + 1);
+            for (String part : PART_SEPARATOR.split(value, -1)) {
+                argumentNumbersByText.putIfAbsent(part, index + 1);
+            }
+        }
+        argumentNumbersByText.remove("");
+    }
+
+    public String maskValues(String message) {
+        String alternatives = argumentNumbersByText.keySet().stream()
+                .sorted(Comparator.comparingInt(String::length).reversed())
+                .map(text -> longValues.contains(text) ? "|" + WORD_BOUNDARY + Pattern.quote(text) + WORD_BOUNDARY : "|" + QUOTED_TEXT.formatted(Pattern.quote(text)))
+                .collect(Collectors.joining());
+        return Pattern.compile(PLACEHOLDER + alternatives).matcher(message).replaceAll(match -> {
+            Integer number = argumentNumbersByText.get(match.group());
+            return number == null ? match.group() : "<argument " + number + ">";
+        });
+    }
+
+    /**
+     * Masks a message that names a path or a topic, as those of Keylane's connectors do. It keeps the values that are neither a property nor a
+     * URL, unless the job has passed their option's name too.
+     */
+    public String maskValuesExceptNames(String message) {
+        return new ArgumentMask(arguments.stream()
+                        .map(argument -> {
+                            String quotedText = message.contains(argument) ? argument : parseValue(argument);
+                            return quotedText.contains("=") || quotedText.contains(":") ? argument : "";
+                        })
+                        .toList())
+                .maskValues(message);
+    }
+
+    private static String parseValue(String argument) {
+        Matcher name = OPTION_NAME.matcher(argument);
+        return name.lookingAt() ? argument.substring(name.end()) : argument;
+    }
+
+    private void addValue(String value, int argumentNumber) {
+        argumentNumbersByText.put(value, argumentNumber);
+        if (value.length() > MAX_SHORT_VALUE_LENGTH) {
+            longValues.add(value);
+        }
+    }
+}
