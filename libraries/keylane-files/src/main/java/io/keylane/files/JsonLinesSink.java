@@ -1,10 +1,10 @@
 package io.keylane.files;
 
-import io.keylane.api.connector.LocalPaths;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.LocalPaths;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.json.JsonFormat;
@@ -28,7 +28,8 @@ public final class JsonLinesSink<T> implements Sink<T> {
     private final JsonFormat<? super T> format;
 
     private JsonLinesSink(Path directory, String subdirectory, JsonFormat<? super T> format) {
-        this.destination = new FileDestination(LocalPaths.requireLocalPath(directory).toAbsolutePath().normalize());
+        this.destination = new FileDestination(
+                LocalPaths.requireLocalPath(directory).toAbsolutePath().normalize());
         this.subdirectory = subdirectory.getBytes(UTF_8);
         this.format = format;
     }

@@ -2,11 +2,11 @@ package io.keylane.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.OutputStream;
 import io.keylane.api.Job;
 import io.keylane.node.StartupException;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -95,9 +95,10 @@ public final class JobCode {
         for (Path entry : entries) {
             try {
                 if (dataDirectory.toFile().getCanonicalFile().toPath().startsWith(entry)) {
-                    throw new StartupException(("The class path directory %s contains node.data-directory=%s, but all its files are part of the job's"
-                            + " version. Put the job's classes and resources into a directory or jar of their own")
-                            .formatted(entry, dataDirectory));
+                    throw new StartupException(
+                            ("The class path directory %s contains node.data-directory=%s, but all its files are part of the job's"
+                                            + " version. Put the job's classes and resources into a directory or jar of their own")
+                                    .formatted(entry, dataDirectory));
                 }
             } catch (IOException exception) {
                 throw describeFailure(entry, exception);
@@ -112,7 +113,7 @@ public final class JobCode {
                         System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .map(Path::of)
                 .toList();
-return home == null ? List.of(jobEntry) : selectReachableEntries(jobEntry, classPath, Path.of(home));
+        return home == null ? List.of(jobEntry) : selectReachableEntries(jobEntry, classPath, Path.of(home));
     }
 
     /**
@@ -234,7 +235,9 @@ return home == null ? List.of(jobEntry) : selectReachableEntries(jobEntry, class
     private static Map<String, Long> readJarChecksums(Path jar) throws IOException {
         Map<String, Long> checksums = new TreeMap<>();
         try (var zipFile = new ZipFile(jar.toFile())) {
-            zipFile.stream().filter(file -> !file.isDirectory() && isContent(file.getName())).forEach(file -> checksums.put(file.getName(), file.getCrc()));
+            zipFile.stream()
+                    .filter(file -> !file.isDirectory() && isContent(file.getName()))
+                    .forEach(file -> checksums.put(file.getName(), file.getCrc()));
         }
         return checksums;
     }

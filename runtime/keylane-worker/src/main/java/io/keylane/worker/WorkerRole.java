@@ -1,6 +1,5 @@
 package io.keylane.worker;
 
-import io.keylane.node.config.CommonSettings;
 import io.keylane.api.Job;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.engine.keyed.RedactedException;
@@ -10,6 +9,7 @@ import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.node.NodeContext;
 import io.keylane.node.NodeRole;
 import io.keylane.node.StartupException;
+import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
 import io.keylane.protocol.runtime.EventLoop;
@@ -65,7 +65,8 @@ public final class WorkerRole implements NodeRole {
         RedactedException.setShowsMessages(configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
         RedactedException.setJobArguments(configuration.get(WorkerConfiguration.JOB_ARGUMENTS));
         Job job = JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
-        JobCode.requireSeparateData(JobCode.listProcessEntries(JobCode.findEntry(job)), configuration.get(CommonSettings.DATA_DIRECTORY));
+        JobCode.requireSeparateData(
+                JobCode.listProcessEntries(JobCode.findEntry(job)), configuration.get(CommonSettings.DATA_DIRECTORY));
         String codeHash = JobCode.computeHash(job);
         try {
             PreparedJob prepared = awaitConnectors(job, configuration);
@@ -82,9 +83,7 @@ public final class WorkerRole implements NodeRole {
         } catch (Exception exception) {
             throw new StartupException(
                     "Cannot start job '%s': %s"
-                            .formatted(
-                                    job.getName(),
-                                    RedactedException.describeStartFailure(exception)),
+                            .formatted(job.getName(), RedactedException.describeStartFailure(exception)),
                     RedactedException.redactException(exception));
         }
     }

@@ -56,7 +56,8 @@ class JobCodeTest {
         Files.writeString(classes.resolve("Job.class"), "1");
         Files.writeString(classes.resolve("limit.txt"), "1");
         Files.writeString(classes.resolve("META-INF/MANIFEST.MF"), "1");
-        String jarHash = JobCode.computeHash(writeJar("job.jar", Map.of("Job.class", "1", "limit.txt", "1")), List.of());
+        String jarHash =
+                JobCode.computeHash(writeJar("job.jar", Map.of("Job.class", "1", "limit.txt", "1")), List.of());
         assertThat(JobCode.computeHash(classes, List.of())).isEqualTo(jarHash);
 
         Files.writeString(classes.resolve("limit.txt"), "2");

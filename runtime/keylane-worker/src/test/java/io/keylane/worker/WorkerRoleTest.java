@@ -3,15 +3,14 @@ package io.keylane.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.keylane.node.config.CommonSettings;
-import java.util.stream.Stream;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.node.StartupException;
+import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.ConfigurationFile;
 import io.keylane.protocol.SourcePosition;
-import java.util.List;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,8 +96,10 @@ class WorkerRoleTest {
 
     private static Configuration createConfiguration(String... assignments) {
         return ConfigurationFile.fromOverrides(
-                Stream.concat(Stream.of("node.data-directory=data"), Stream.of(assignments)).toList(),
-                Stream.concat(CommonSettings.ALL.stream(), new WorkerRole().getSettings().stream()).toList());
+                Stream.concat(Stream.of("node.data-directory=data"), Stream.of(assignments))
+                        .toList(),
+                Stream.concat(CommonSettings.ALL.stream(), new WorkerRole().getSettings().stream())
+                        .toList());
     }
 
     private static void assertStartupError(ThrowingCallable call, String... expectedTexts) {

@@ -45,7 +45,9 @@ class RunIT {
     void reportsBadInput() throws IOException {
         runCommand("run", directory.resolve("missing.jar")).requireFailure("missing.jar does not exist");
         runCommand("run", directory).requireFailure("has no job", "META-INF/services");
-        runCommand("run", findJobJar(), "--", "q0", "in", "out").requireFailure("query='q0'");
+        runCommand("run", findJobJar(), "--", "q0", "in", "out").requireFailure("query='<argument 1>'");
+        runCommand("run", findJobJar(), "--set", "worker.show-exception-messages=true", "--", "q0", "in", "out")
+                .requireFailure("query='q0'");
         runCommand(createArguments(1)).requireFailure("events.jsonl: it does not exist");
 
         Files.writeString(getInputFile(), "\uFEFF\r\n{\"bid\":{\"auction\":1,\"bidder\":2,\"price\":\"high\"}}\r\n");

@@ -79,6 +79,7 @@ class StoredStateIT extends AccountClusterFixture {
         runCommand("cluster stop").requireSuccess();
         Path original = directory;
         switchToCopy();
+        Files.move(original, original.resolveSibling("moved"));
         startCluster(RECORD_COUNT);
 
         var result = Keylane.runCommand(
@@ -86,13 +87,13 @@ class StoredStateIT extends AccountClusterFixture {
                 List.of("--class-path", getTestClasses(), AccountJob.OPERATOR, KEY));
         assertThat(findFilesWithText(savepoint, KEY)).as("after --config").isNotEmpty();
         assertThat(result.exitCode()).isOne();
-        assertThat(result.errors()).contains(original.toRealPath() + "], of which this cluster is a copy");
+        assertThat(result.errors()).contains(savepoint.toRealPath() + ", which is unchanged");
 
         runCommand("savepoint restore --replace", savepoint).requireSuccess();
         result = runCommand("state erase", AccountJob.OPERATOR, KEY);
         assertThat(findFilesWithText(savepoint, KEY)).as("after a restore").isNotEmpty();
         assertThat(result.exitCode()).isOne();
-        assertThat(result.errors()).contains("of which this cluster is a copy");
+        assertThat(result.errors()).contains("may also belong to the original");
 
         String otherKey = AccountJob.selectKey(2);
         Path ownSavepoint = directory.resolveSibling("own-savepoint");

@@ -1,11 +1,7 @@
 package io.keylane.cli;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.keylane.engine.keyed.ArgumentMask;
-import java.nio.file.Path;
-import io.keylane.api.connector.LocalPaths;
 import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.api.connector.LocalPaths;
 import io.keylane.cli.command.CheckpointsCommand;
 import io.keylane.cli.command.ClusterCommand;
 import io.keylane.cli.command.DashboardCommand;
@@ -18,13 +14,16 @@ import io.keylane.cli.command.SavepointCommand;
 import io.keylane.cli.command.SkipCommand;
 import io.keylane.cli.command.StateCommand;
 import io.keylane.cli.command.StatusCommand;
+import io.keylane.engine.keyed.ArgumentMask;
 import io.keylane.node.StartupException;
-import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -108,10 +107,14 @@ public final class Main {
     /** Any argument may be meant for the job, except the names of commands and the refused value of an option other than a setting. */
     private static ArgumentMask createMask(ParameterException exception, List<String> arguments) {
         CommandLine command = exception.getCommandLine();
-        Set<String> shownValues = new HashSet<>(List.of(command.getCommandSpec().qualifiedName().split(" ", -1)));
-        if (exception instanceof UnmatchedArgumentException unmatched && !command.getSubcommands().isEmpty() && !unmatched.isUnknownOption()) {
+        Set<String> shownValues =
+                new HashSet<>(List.of(command.getCommandSpec().qualifiedName().split(" ", -1)));
+        if (exception instanceof UnmatchedArgumentException unmatched
+                && !command.getSubcommands().isEmpty()
+                && !unmatched.isUnknownOption()) {
             shownValues.addAll(unmatched.getUnmatched().stream().limit(1).toList());
-        } else if (exception.getArgSpec() != null && !exception.getArgSpec().typeInfo().isMap()) {
+        } else if (exception.getArgSpec() != null
+                && !exception.getArgSpec().typeInfo().isMap()) {
             shownValues.add(exception.getValue());
         }
         return new ArgumentMask(arguments.stream()

@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class UsageErrorTest {
     @ParameterizedTest
-    @ValueSource(strings = {"savepoint create --dir missing s3://bucket/x", "savepoint create --dir missing --base=s3://bucket/x new",
-        "savepoint verify s3://bucket/x", "state import --dir missing s3://bucket/x", "status --config s3://bucket/x"})
+    @ValueSource(
+            strings = {
+                "savepoint create --dir missing s3://bucket/x",
+                "savepoint create --dir missing --base=s3://bucket/x new",
+                "savepoint verify s3://bucket/x",
+                "state import --dir missing s3://bucket/x",
+                "status --config s3://bucket/x"
+            })
     void refusesUriAsPath(String command) {
         assertThat(readUsageError(command)).contains("unsupported scheme s3");
     }

@@ -22,7 +22,8 @@ public final class ArgumentMask {
     private static final String WORD_BOUNDARY = "(?:(?<![\\p{L}\\p{N}])|(?![\\p{L}\\p{N}]))";
 
     /** A text after a quote or an operator, or an element of a list that no word follows. */
-    private static final String QUOTED_TEXT = "(?<=[=:@'\"\\[])%1$s" + WORD_BOUNDARY + "|(?<=[,:] )%1$s(?! ?[\\p{L}\\p{N}])";
+    private static final String QUOTED_TEXT =
+            "(?<=[=:@'\"\\[])%1$s" + WORD_BOUNDARY + "|(?<=[,:] )%1$s(?! ?[\\p{L}\\p{N}])";
 
     private final List<String> arguments;
     private final Map<String, Integer> argumentNumbersByText = new HashMap<>();
@@ -45,7 +46,9 @@ public final class ArgumentMask {
     public String maskValues(String message) {
         String alternatives = argumentNumbersByText.keySet().stream()
                 .sorted(Comparator.comparingInt(String::length).reversed())
-                .map(text -> longValues.contains(text) ? "|" + WORD_BOUNDARY + Pattern.quote(text) + WORD_BOUNDARY : "|" + QUOTED_TEXT.formatted(Pattern.quote(text)))
+                .map(text -> longValues.contains(text)
+                        ? "|" + WORD_BOUNDARY + Pattern.quote(text) + WORD_BOUNDARY
+                        : "|" + QUOTED_TEXT.formatted(Pattern.quote(text)))
                 .collect(Collectors.joining());
         return Pattern.compile(PLACEHOLDER + alternatives).matcher(message).replaceAll(match -> {
             Integer number = argumentNumbersByText.get(match.group());

@@ -2,11 +2,11 @@ package io.keylane.engine.keyed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
 import io.keylane.api.connector.ConnectorException;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -61,9 +61,10 @@ public final class RedactedException extends RuntimeException {
         if (showsMessages) {
             return limitLength(description);
         }
-        return limitLength(exception instanceof ConnectorException
-                ? argumentMask.maskValuesExceptNames(description)
-                : argumentMask.maskValues(description));
+        return limitLength(
+                exception instanceof ConnectorException
+                        ? argumentMask.maskValuesExceptNames(description)
+                        : argumentMask.maskValues(description));
     }
 
     public static Throwable redactException(Throwable exception) {

@@ -6,7 +6,6 @@ import io.keylane.launcher.local.ClusterSpec;
 import io.keylane.launcher.local.JobSpec;
 import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
-import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import io.keylane.worker.WorkerConfiguration;

@@ -85,7 +85,12 @@ final class ClusterTarget {
                 Jobs.resolveClassPath(classPaths),
                 cluster == null ? List.of() : cluster.readManifest().getClassPath(jobName));
         return WorkerConfiguration.confirmRemovals(
-                configuration, Jobs.buildGraph(name, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), classPath, configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES)));
+                configuration,
+                Jobs.buildGraph(
+                        name,
+                        configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
+                        classPath,
+                        configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES)));
     }
 
     /** Returns the name that the selected job has on the class path. Requires {@link #loadJob}, or the option. */

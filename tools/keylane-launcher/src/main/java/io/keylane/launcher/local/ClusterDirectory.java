@@ -8,7 +8,6 @@ import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.ConfigurationFile;
-import io.keylane.node.security.ClusterCredentials;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -16,13 +15,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
 /**
  * The files of a local cluster. Only a node's own data is in its data directory, so that wiping or rewinding that

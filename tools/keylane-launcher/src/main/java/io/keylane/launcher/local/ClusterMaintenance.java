@@ -117,7 +117,11 @@ public final class ClusterMaintenance {
         Configuration configuration = Settings.validateSettings(
                 Map.of(ARGUMENTS_SETTING, version.arguments(), REMOVALS_SETTING, version.removals()));
         JobGraph graph = Jobs.buildGraph(
-                getCodeName(jobName), configuration.get(WorkerConfiguration.JOB_ARGUMENTS), version.classPath(), cluster.loadConfiguration(cluster.findWorker(jobName)).get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
+                getCodeName(jobName),
+                configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
+                version.classPath(),
+                cluster.loadConfiguration(cluster.findWorker(jobName))
+                        .get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
         StateFormat.checkUpgrade(
                 WorkerConfiguration.confirmRemovals(configuration, graph),
                 PinnedScan.describeCheckpoint(cluster.createClient(jobName)));

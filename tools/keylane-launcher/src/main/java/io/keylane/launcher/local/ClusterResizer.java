@@ -1,12 +1,12 @@
 package io.keylane.launcher.local;
 
-import io.keylane.worker.WorkerConfiguration;
 import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.launcher.process.Role;
 import io.keylane.launcher.process.Settings;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
+import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -72,7 +72,11 @@ public final class ClusterResizer {
     private List<LocalNode> replaceDeadWorkers(String jobName, JobSpec spec) {
         ClusterManifest previous = cluster.readManifest();
         List<String> classPath = selectClassPath(previous, jobName, spec);
-        Jobs.buildGraph(spec.jobName(), spec.jobArguments(), classPath, WorkerConfiguration.showsExceptionMessages(spec.settings()));
+        Jobs.buildGraph(
+                spec.jobName(),
+                spec.jobArguments(),
+                classPath,
+                WorkerConfiguration.showsExceptionMessages(spec.settings()));
         List<LocalNode> deadWorkers = listDeadWorkers(jobName);
         Map<String, String> settings = new HashMap<>(
                 Map.of("worker.tasks", Integer.toString(spec.tasksPerWorker()), "worker.confirmed-removals", ""));

@@ -1,10 +1,10 @@
 package io.keylane.launcher.local;
 
-import io.keylane.launcher.process.Jobs;
 import io.keylane.api.JobGraph;
-import io.keylane.worker.WorkerConfiguration;
+import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
+import io.keylane.worker.WorkerConfiguration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,8 @@ public record ClusterSpec(
 
     /** See {@link Jobs#buildGraph}. */
     public JobGraph buildGraph() {
-        return Jobs.buildGraph(jobName, jobArguments, jobClassPath, WorkerConfiguration.showsExceptionMessages(settings));
+        return Jobs.buildGraph(
+                jobName, jobArguments, jobClassPath, WorkerConfiguration.showsExceptionMessages(settings));
     }
 
     static void requireAtLeast(String option, int value, int minimum) {

@@ -7,7 +7,6 @@ import io.keylane.admin.ExitAction;
 import io.keylane.admin.Polling;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.launcher.process.Installation;
-import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.NodeProcess;
 import io.keylane.node.PrivateFiles;

@@ -7,7 +7,6 @@ import io.keylane.admin.Polling;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.launcher.process.Installation;
-import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.Role;
 import io.keylane.launcher.process.Settings;
 import io.keylane.node.StartupException;

@@ -1,20 +1,16 @@
 package io.keylane.launcher.process;
 
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
-import java.util.Arrays;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import io.keylane.engine.keyed.ArgumentMask;
-import io.keylane.api.connector.LocalPaths;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.LocalPaths;
+import io.keylane.engine.keyed.ArgumentMask;
 import io.keylane.node.StartupException;
 import io.keylane.worker.JobCode;
 import io.keylane.worker.JobFinder;
-import io.keylane.worker.WorkerConfiguration;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -22,8 +18,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Loads jobs into the command's own process, to validate their arguments and to use their serializers. */
@@ -65,7 +64,8 @@ public final class Jobs {
      *
      * @param showsArguments whether an error may quote the values of {@code arguments}
      */
-    public static JobGraph buildGraph(String jobName, List<String> arguments, List<String> classPath, boolean showsArguments) {
+    public static JobGraph buildGraph(
+            String jobName, List<String> arguments, List<String> classPath, boolean showsArguments) {
         return applyToJob(jobName, classPath, job -> {
             try {
                 return JobGraph.buildGraph(job, arguments);

@@ -104,13 +104,15 @@ class LocalClusterTest {
         ClusterDirectory copy = copyCluster(original, parent.resolve("copy"));
         Files.move(original.getRoot(), parent.resolve("moved"));
 
-        assertThat(copy.mayBeOtherPath(original.getSecurityDirectory().toString())).isTrue();
+        assertThat(copy.mayBeOtherPath(original.getSecurityDirectory().toString()))
+                .isTrue();
         assertThat(copy.mayBeOtherPath(copy.getSecurityDirectory().toString())).isFalse();
     }
 
     @Test
     void attributesSavepointOfUnknownWriterToOtherPathOnlyAfterCopy(@TempDir Path parent) throws IOException {
-        assertThat(copyCluster(directory, parent.resolve("copy")).mayBeOtherPath("")).isTrue();
+        assertThat(copyCluster(directory, parent.resolve("copy")).mayBeOtherPath(""))
+                .isTrue();
         assertThat(directory.mayBeOtherPath("")).isFalse();
     }
 

@@ -105,7 +105,8 @@ class JobsTest {
     }
 
     private static void assertLoadResult(List<String> classPath, String expectedMessage) {
-        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of(), classPath, false)).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of(), classPath, false))
+                .hasMessageContaining(expectedMessage);
     }
 
     private String buildJar(String name, String className, String version) throws IOException {

@@ -23,10 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -197,7 +195,7 @@ public final class StateEraser {
         sharedSavepoints.removeAll(directories);
         sharedSavepoints.forEach(savepoint -> failures.add(
                 ("the savepoint %s, which is unchanged, since it precedes a copy or move of this cluster's directory,"
- + " and may also belong to the original."
+                                + " and may also belong to the original."
                                 + " Name it with --savepoint to rewrite it, or run 'keylane savepoint forget' on this cluster")
                         .formatted(savepoint)));
         Set<Integer> allMatchedIndexes = new HashSet<>();

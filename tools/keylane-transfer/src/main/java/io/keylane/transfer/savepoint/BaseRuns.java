@@ -14,8 +14,8 @@ record BaseRuns(Path baseDirectory) {
      * its content before a fence could be checked, so an assistant's could restore erased entries.
      */
     void linkFiles(Path directory) throws IOException {
-        try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(baseDirectory, file -> RunFile.isRunFile(file) && !RunFile.isPartialFile(file))) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(
+                baseDirectory, file -> RunFile.isRunFile(file) && !RunFile.isPartialFile(file))) {
             for (Path file : files) {
                 try {
                     Files.createLink(directory.resolve(file.getFileName()), file);
