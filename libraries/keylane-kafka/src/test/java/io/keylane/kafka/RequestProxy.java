@@ -7,7 +7,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -19,7 +21,9 @@ final class RequestProxy implements AutoCloseable {
     private final AtomicReference<CompletableFuture<HeldRequest>> interception = new AtomicReference<>();
     private final AtomicInteger requestCount = new AtomicInteger();
     private final AtomicInteger discardedCount = new AtomicInteger();
+    private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
     private final int brokerPort;
+    private volatile int targetPort;
     private volatile boolean isReachable = true;
     private volatile Predicate<byte[]> isHeldFrame = frame -> false;
 
@@ -40,9 +44,11 @@ final class RequestProxy implements AutoCloseable {
 
     RequestProxy(int brokerPort) throws IOException {
         this.brokerPort = brokerPort;
+        targetPort = brokerPort;
         startThread(() -> {
             while (true) {
                 Socket client = listener.accept();
+                clients.add(client);
                 startThread(() -> forwardRequests(client));
             }
         });
@@ -55,6 +61,14 @@ final class RequestProxy implements AutoCloseable {
     /** While {@code reachable} is false, each request closes its connection. */
     void setReachable(boolean reachable) {
         isReachable = reachable;
+    }
+
+    /** Closes all connections, and forwards later ones to the broker of {@code target}. */
+    void redirectConnections(RequestProxy target) throws IOException {
+        targetPort = target.brokerPort;
+        for (Socket client : clients) {
+            client.close();
+        }
     }
 
     int getRequestCount() {
@@ -81,7 +95,7 @@ final class RequestProxy implements AutoCloseable {
 
     private void forwardRequests(Socket client) throws IOException {
         try (client;
-                Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
+                Socket broker = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
             startThread(() -> {
                 try (client) {
                     broker.getInputStream().transferTo(client.getOutputStream());

@@ -36,7 +36,7 @@ import scala.Option;
 
 /** A real Kafka broker in the test's JVM. It has a second listener that clients reach through a {@link RequestProxy}. */
 final class TestBroker implements AutoCloseable {
-    static final TestPorts PORTS = new TestPorts(14_000);
+    static final TestPorts PORTS = new TestPorts(Integer.getInteger("keylane.first-kafka-port", 14_000));
 
     private static final String CLUSTER_ID = "a2V5bGFuZS10ZXN0LWlkMQ";
 
@@ -85,7 +85,11 @@ final class TestBroker implements AutoCloseable {
             properties.store(writer, null);
         }
         String[] arguments = Stream.concat(
-                        Stream.of("format", "--config", configFile.toString(), "--cluster-id=" + CLUSTER_ID),
+                        Stream.of(
+                                "format",
+                                "--config",
+                                configFile.toString(),
+                                "--cluster-id=" + properties.getProperty("cluster.id", CLUSTER_ID)),
                         Stream.of(formatOptions))
                 .toArray(String[]::new);
         assertThat(StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream())))

@@ -1,8 +1,8 @@
 package io.keylane.kafka.client;
 
 import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ public final class BrokerCall {
     private final Node node;
     private final AbstractRequest.Builder<?> request;
     private @Nullable ClientResponse response;
-    private @Nullable AuthenticationException authenticationFailure;
+    private @Nullable KafkaException refusal;
     private boolean isDone;
 
     BrokerCall(Node node, AbstractRequest.Builder<?> request) {
@@ -36,13 +36,14 @@ public final class BrokerCall {
         return response != null && response.hasResponse();
     }
 
+    /** See {@link BrokerConnection#findRefusal}. */
     @Nullable
-    AuthenticationException getAuthenticationFailure() {
-        return authenticationFailure;
+    KafkaException findRefusal() {
+        return refusal;
     }
 
-    void failCall(@Nullable AuthenticationException failure) {
-        authenticationFailure = failure;
+    void failCall(@Nullable KafkaException failure) {
+        refusal = failure;
         completeCall(null);
     }
 

@@ -67,16 +67,16 @@ public final class BrokerClient implements AutoCloseable {
 
     /** Returns {@code node} under an id with a connection of its own. A broker serves one request per connection at a time. */
     static Node toSecondConnection(Node node) {
-        return new Node(Integer.MAX_VALUE - node.id(), node.host(), node.port());
+        return new AliasNode(node, "+");
     }
 
     /** Returns {@code node} under a third id, for requests that block the connection while the broker has no controller. */
     static Node toForwardingConnection(Node node) {
-        return new Node(-1 - node.id(), node.host(), node.port());
+        return new AliasNode(node, "+0");
     }
 
     void abandonCalls(Node node) {
-        connections.abandonCalls(node::equals);
+        connections.abandonCalls(called -> called.idString().equals(node.idString()));
     }
 
     /** Performs I/O, and waits up to {@code timeoutMillis} for any. Throws authentication errors. */
@@ -86,9 +86,7 @@ public final class BrokerClient implements AutoCloseable {
             throw new InterruptException(new InterruptedException());
         }
         Map<Integer, Node> brokers = getView().brokers();
-        boolean hasEndedCall = connections.abandonCalls(node -> !brokers.containsKey(node.id())
-                && !brokers.containsKey(Integer.MAX_VALUE - node.id())
-                && !brokers.containsKey(-1 - node.id()));
+        boolean hasEndedCall = connections.abandonCalls(node -> !brokers.containsKey(node.id()));
         connections.pollConnections(hasEndedCall ? 0 : Math.min(timeoutMillis, MAX_POLL_MILLIS));
     }
 
@@ -129,6 +127,13 @@ public final class BrokerClient implements AutoCloseable {
     private void requireActive() {
         if (isCancelled) {
             throw new KafkaException("The Kafka client is closed");
+        }
+    }
+
+    /** A broker under another connection id. Kafka parses that id for its check of the node id, so only the spelling differs. */
+    private static final class AliasNode extends Node {
+        AliasNode(Node node, String prefix) {
+            super(node.id(), node.host(), node.port(), node.rack(), false, prefix + node.id());
         }
     }
 }

@@ -1,7 +1,9 @@
 package io.keylane.kafka.client;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
@@ -16,6 +18,7 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connections to brokers, without metadata. It has no thread: I/O happens within {@link #pollConnections}.
@@ -26,17 +29,20 @@ final class BrokerConnections implements AutoCloseable {
 
     private final List<BrokerCall> unsentCalls = new ArrayList<>();
     private final List<BrokerCall> pendingCalls = new ArrayList<>();
+    private final Map<String, BrokerConnection> connectionsById = new HashMap<>();
+    private final ClusterIdentity identity;
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
     private final int requestTimeoutMillis;
     private final boolean throwsAuthenticationFailures;
 
-    BrokerConnections(AbstractConfig config) {
-        this(config, true);
+    BrokerConnections(AbstractConfig config, ClusterIdentity identity) {
+        this(config, identity, true);
     }
 
     /** Unless {@code throwsAuthenticationFailures}, such a failure only ends the calls to its broker. */
-    BrokerConnections(AbstractConfig config, boolean throwsAuthenticationFailures) {
+    BrokerConnections(AbstractConfig config, ClusterIdentity identity, boolean throwsAuthenticationFailures) {
+        this.identity = identity;
         this.throwsAuthenticationFailures = throwsAuthenticationFailures;
         String clientId = config.getString(CommonClientConfigs.CLIENT_ID_CONFIG);
         requestTimeoutMillis = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
@@ -52,7 +58,7 @@ final class BrokerConnections implements AutoCloseable {
                 BrokerClient.MAX_REQUESTS_PER_CONNECTION,
                 requestTimeoutMillis,
                 null,
-                new ManualMetadataUpdater(),
+                new IdentityUpdater(),
                 new DefaultHostResolver(),
                 null,
                 null);
@@ -69,7 +75,7 @@ final class BrokerConnections implements AutoCloseable {
     /** Performs I/O, and waits up to {@code timeoutMillis} for any. */
     void pollConnections(long timeoutMillis) {
         long nowMillis = Time.SYSTEM.milliseconds();
-        unsentCalls.removeIf(call -> trySendCall(call, nowMillis));
+        unsentCalls.removeIf(call -> getConnection(call).trySendCall(call, nowMillis));
         long waitMillis = unsentCalls.removeIf(this::tryFailCall) ? 0 : timeoutMillis;
         for (BrokerCall call : unsentCalls) {
             waitMillis = Math.min(waitMillis, client.pollDelayMs(call.getNode(), nowMillis));
@@ -102,20 +108,10 @@ final class BrokerConnections implements AutoCloseable {
         metrics.close();
     }
 
-    private boolean trySendCall(BrokerCall call, long nowMillis) {
-        if (!client.ready(call.getNode(), nowMillis)) {
-            return false;
-        }
-        client.send(
-                client.newClientRequest(
-                        call.getNode().idString(),
-                        call.getRequest(),
-                        nowMillis,
-                        true,
-                        requestTimeoutMillis,
-                        call::completeCall),
-                nowMillis);
-        return true;
+    private BrokerConnection getConnection(BrokerCall call) {
+        return connectionsById.computeIfAbsent(
+                call.getNode().idString(),
+                unused -> new BrokerConnection(client, identity, requestTimeoutMillis, call.getNode()));
     }
 
     private boolean tryFailCall(BrokerCall call) {
@@ -125,7 +121,29 @@ final class BrokerConnections implements AutoCloseable {
         if (throwsAuthenticationFailures) {
             NetworkClientUtils.maybeThrowAuthFailure(client, call.getNode());
         }
-        call.failCall(client.authenticationException(call.getNode()));
+        call.failCall(getConnection(call).findRefusal());
         return true;
+    }
+
+    /** Makes brokers check the cluster id and the node id of each new socket (KIP-1242). */
+    private final class IdentityUpdater extends ManualMetadataUpdater {
+        @Override
+        public @Nullable String clusterId() {
+            return identity.findClusterId();
+        }
+
+        /** After a mismatch, {@link NetworkClient} disconnects these nodes. */
+        @Override
+        public List<Node> fetchNodes() {
+            return connectionsById.values().stream()
+                    .filter(connection -> connection.isHandshakeRejected(Time.SYSTEM.milliseconds()))
+                    .map(BrokerConnection::getNode)
+                    .toList();
+        }
+
+        @Override
+        public boolean isBootstrapped() {
+            return true;
+        }
     }
 }

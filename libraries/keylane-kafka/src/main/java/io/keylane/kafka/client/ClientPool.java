@@ -18,8 +18,9 @@ public final class ClientPool {
 
     /** Performs no network I/O. */
     public synchronized BrokerClient openClient() {
-        BrokerConnections connections =
-                idleConnections.isEmpty() ? new BrokerConnections(config) : idleConnections.pop();
+        BrokerConnections connections = idleConnections.isEmpty()
+                ? new BrokerConnections(config, monitor.getIdentity())
+                : idleConnections.pop();
         return new BrokerClient(config, monitor, connections, () -> releaseConnections(connections));
     }
 

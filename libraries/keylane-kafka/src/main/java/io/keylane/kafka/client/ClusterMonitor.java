@@ -22,6 +22,7 @@ public final class ClusterMonitor {
     private static final int MAX_UNUSED_ROUND_COUNT = 40;
 
     private final AbstractConfig config;
+    private final ClusterIdentity identity = new ClusterIdentity();
     private final Set<String> topics = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isRunning = new AtomicBoolean();
     private final AtomicInteger unusedRoundCount = new AtomicInteger();
@@ -63,6 +64,10 @@ public final class ClusterMonitor {
         return outage;
     }
 
+    ClusterIdentity getIdentity() {
+        return identity;
+    }
+
     void requestUpdate() {
         if (!isUpdateRequested) {
             isUpdateRequested = true;
@@ -82,7 +87,7 @@ public final class ClusterMonitor {
     private void runMonitor() {
         try {
             while (unusedRoundCount.incrementAndGet() < MAX_UNUSED_ROUND_COUNT) {
-                try (var connections = new BrokerConnections(config, false)) {
+                try (var connections = new BrokerConnections(config, identity, false)) {
                     wakeThread = connections::wakeUp;
                     runRounds(connections);
                 } catch (RuntimeException exception) {

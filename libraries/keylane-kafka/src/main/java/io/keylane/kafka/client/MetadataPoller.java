@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
@@ -32,7 +33,7 @@ final class MetadataPoller {
         BrokerCall call;
 
         @Nullable
-        AuthenticationException authenticationFailure;
+        KafkaException refusal;
 
         boolean hasLastCallSucceeded;
         boolean hasCompletedCall;
@@ -101,7 +102,7 @@ final class MetadataPoller {
             Probe probe = entry.getValue();
             if (probe.call != null && probe.call.isDone()) {
                 MetadataResponse response = probe.call.getResponse(MetadataResponse.class);
-                probe.authenticationFailure = probe.call.getAuthenticationFailure();
+                probe.refusal = probe.call.findRefusal();
                 probe.call = null;
                 probe.hasCompletedCall = true;
                 probe.hasLastCallSucceeded = response != null;
@@ -128,8 +129,8 @@ final class MetadataPoller {
                 .allMatch(probe -> !probe.hasLastCallSucceeded
                         && (probe.hasCompletedCall || nowMillis - probe.unansweredMillis >= RESPONSE_TIMEOUT_MILLIS));
         for (Probe probe : probes) {
-            if (hasNoUsableBroker && probe.authenticationFailure != null) {
-                throw probe.authenticationFailure;
+            if (hasNoUsableBroker && probe.refusal instanceof AuthenticationException failure) {
+                throw failure;
             }
         }
     }
@@ -149,7 +150,8 @@ final class MetadataPoller {
     String findOutage(ClusterView view) {
         List<String> offlinePartitions = trackOfflinePartitions(view);
         if (nowMillis - lastBrokerResponseMillis >= OUTAGE_TIMEOUT_MILLIS) {
-            return describeOutage(String.join(",", bootstrapServers));
+            return describeOutage(String.join(",", bootstrapServers))
+                    + describeRefusal(probesByNodeId.values().stream());
         }
         List<Node> silentLeaders = view.brokers().values().stream()
                 .filter(node -> isSilent(node, OUTAGE_TIMEOUT_MILLIS)
@@ -163,11 +165,7 @@ final class MetadataPoller {
                 .collect(Collectors.joining(","));
         if (!addresses.isEmpty()) {
             return describeOutage(addresses)
-                    + silentLeaders.stream()
-                            .flatMap(node -> Stream.ofNullable(getProbe(node).authenticationFailure))
-                            .map(failure -> ": " + failure.getMessage())
-                            .findFirst()
-                            .orElse("");
+                    + describeRefusal(silentLeaders.stream().map(this::getProbe));
         }
         return offlinePartitions.isEmpty()
                 ? ""
@@ -177,6 +175,13 @@ final class MetadataPoller {
                                 offlinePartitions.size() == 1
                                         ? ""
                                         : " and %d more".formatted(offlinePartitions.size() - 1));
+    }
+
+    private static String describeRefusal(Stream<Probe> probes) {
+        return probes.flatMap(probe -> Stream.ofNullable(probe.refusal))
+                .map(refusal -> ": " + refusal.getMessage())
+                .findFirst()
+                .orElse("");
     }
 
     /** Returns the partitions that have had no leader for {@link #OUTAGE_TIMEOUT_MILLIS}, sorted. */
