@@ -10,6 +10,6 @@
 
 **No fix for an export that 0.2.0 has written.** It keeps such a field as an unknown one, and has no history. The same bytes result if the job stored a message of a newer producer, whose unknown fields must be kept. The changelog says to export again with this release.
 
-**Test.** `ProtobufEvolutionTest.dropsRemovedFieldFromValueOfFirstRelease`; `failsToDropRemovedFieldFromExportOfSecondRelease` is expected to fail.
+**Test.** `ProtobufEvolutionTest.dropsRemovedFieldFromValueOfFirstRelease`. The import [now refuses](imports-9-exports-of-early-releases.md) such an export of an earlier release.
 
 **Cost.** None known.

@@ -10,6 +10,6 @@
 
 **What remains.** An export of 0.1.0 lists no operators, so an added one looks like one without state. A refusal would reject the unchanged export of every such chained job.
 
-**Tests.** `ExportRoundTripTest.restartsWatermarkForOperatorThatIsAddedAfterOutputDelay`. `failsToRestartWatermarkForOperatorThatIsAddedAfterOutputDelayToExportOfFirstRelease` is expected to fail.
+**Tests.** `ExportRoundTripTest.restartsWatermarkForOperatorThatIsAddedAfterOutputDelay`. The import [now refuses](imports-9-exports-of-early-releases.md) such an export of an earlier release.
 
 **Cost.** None.

@@ -3,7 +3,7 @@
 **Found by** a model's independent test of the fixes of chains-2 and chains-3.
 
 **Symptom.** A function emits times up to 60 s before those of its input, and declares that delay. An upgrade added it before an existing window, which rejected 100 of 100 outputs.
-An import with a `min_watermark` that was lowered by hand had the same result.
+An import with a `min_watermark` that was [lowered by hand](imports-8-edited-watermarks.md) had the same result.
 
 **Cause.** `OperatorConnections` skipped a new producer, a consumer without `processTimer`, and a stored connection whose delay had grown. It compared only within each key group.
 

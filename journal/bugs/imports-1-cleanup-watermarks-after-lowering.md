@@ -15,3 +15,5 @@ A `min_watermark` below all `key_group_watermarks` had no effect, and is refused
 **Tests.** `ExportHeaderTest.keepsCleanupWatermarkUnlessWatermarkIsLowered`, `keepsWatermarksOfOperatorThatWasDeclaredAgain` and `refusesLoweredWatermarkThatKeyGroupWatermarksOverride`.
 
 **Cost.** None known.
+
+**Replaced,** with its tests, by [a declared lowering](imports-8-edited-watermarks.md).

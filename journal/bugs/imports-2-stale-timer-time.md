@@ -13,3 +13,5 @@
 **Tests.** `ExportRoundTripTest.omitsTimerTimeOfWindowsFromBeforeWatermarkWasLowered` and `keepsStateNamedTimerTimeOfOtherOperator`.
 
 **Cost.** None known.
+
+**Replaced,** with its tests, by [a declared lowering](imports-8-edited-watermarks.md).

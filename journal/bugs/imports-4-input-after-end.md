@@ -13,6 +13,6 @@ An added operator may still read a new source, since it has its own watermark, a
 **What remains.** Exports of 0.1.0 and 0.2.0 have no `end_offset`. With the same identity, a changed offset equals that of a partition that ends there, unless the import reads the input.
 
 **Tests.** `ExportHeaderTest.refusesChangedOffsetOfEndedPartitionUntilItsWatermarkIsRemoved`, `SourceAlignmentTest.refusesEndedPartitionOnlyWithoutIdentity` and `ExportRoundTripTest.refusesUnreadInputForOperatorOfFinishedJob`.
-`ExportHeaderTest.failsToRefuseChangedOffsetOfEndedPartitionInExportOfEarlierRelease` is expected to fail.
+The import [now refuses](imports-9-exports-of-early-releases.md) such an export of an earlier release.
 
 **Cost.** One more optional field in export format 3. A finished job whose window operator has a source without partitions needs a lower `min_watermark` for its import.

@@ -11,3 +11,5 @@
 **Test.** `ExportHeaderTest.keepsCleanupWatermarkOfMergedKeyGroups`.
 
 **Cost.** None.
+
+**Replaced,** with its tests, by [a declared lowering](imports-8-edited-watermarks.md).

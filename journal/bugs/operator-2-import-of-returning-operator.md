@@ -13,6 +13,6 @@ A header of 0.1.0 lists no operators, so the import cannot tell which are new. I
 **What remains.** Exports of 0.1.0 and 0.2.0 do not mark a removed operator. Their header equals that of a declared operator with an idle source, whose fired windows would open again if its watermark restarted.
 A refusal would reject every such export with an idle partition.
 
-**Tests.** `ExportHeaderTest.keepsWatermarkOfRemovedOperatorBehindThoseOfKeyGroups`, `ExportRoundTripTest.restartsWatermarkOnlyForAddedOperatorWithSourceThatIsBehind` and `refusesAddedSourceUntilHeaderOfFirstReleaseListsOperators`. `failsToRestartWatermarkForOperatorThatWasRemovedInExportOfEarlierRelease` is expected to fail.
+**Tests.** `ExportHeaderTest.keepsWatermarkOfRemovedOperatorBehindThoseOfKeyGroups`, `ExportRoundTripTest.restartsWatermarkOnlyForAddedOperatorWithSourceThatIsBehind` and `refusesAddedSourceUntilHeaderOfFirstReleaseListsOperators`. The import [now refuses](imports-9-exports-of-early-releases.md) such an export of an earlier release.
 
 **Cost.** One more optional field in export format 3.

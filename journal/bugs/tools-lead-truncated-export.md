@@ -1,26 +1,25 @@
 # An export that was cut at a line end imported as complete
 
-**Found by** a model's independent test of the operator's tools, as a lead from reading the code.
+**Found by** a model's independent test of the operator's tools. Half an export of the fraud job gave exit code 0 and 5,504 wrong scores.
 
-**Cause.** An export has no trailer, and the command's buffer could end at a line end when it failed or was killed.
+**Cause.** Nothing in an export stated its length.
 
-**Fix.** `PartialLineOutput` ends each write within a JSON object until the export is complete, so the import refuses what an interrupted command leaves.
+**Fix.** The header of format 4 has `entry_count`, and an import refuses fewer entries before it writes its last batch. A filter removes the field.
+The export counts in a first scan of the pinned checkpoint, and fails if the second scan differs. An import commits its counts with its position, so a continued one reads nothing again.
 
-**Failed attempt.** A full disk or an interrupted copy can still end a file at a line end. So the last entry ended with CRLF, a space and CRLF after the header announced that, and the import refused an announcement without a marked entry.
-That [made line tools skip an entry](values-3-export-edit-skips-entry.md) and refused filters that removed it, and was undone.
+**Wrong guess.** A proof said that no mark can help, because a cut export equals a filtered one. It presumed that a filter needs no further step.
 
 | Rejected | Fault |
 |---|---|
-| A trailer line | Programs of 0.2.0 take each line after the header for an entry, and filters such as `jq 'select(...)'` drop it. |
-| A field or a space in the last entry | Programs that compare entries, as JSON or as lines, would find a difference. Two end-to-end tests do that. |
-| A count or a checksum in the header | It refuses each filtered or extended export, and takes a second scan. |
-| A space after each line but the last | It refuses the parts of `split`, and the output of `grep` and `sort`. |
+| Ending each write within an object (`PartialLineOutput`, now deleted) | It covered a killed command, but no full disk or interrupted copy. |
+| A last entry that ends with CRLF, a space and CRLF (built and undone) | It [made line tools skip an entry](values-3-export-edit-skips-entry.md). |
+| A trailer line, or a field in the last entry | Programs take each line after the header for an entry, and compare entries. |
+| Buffering the entries in a file, to count them in one scan | It needs disk space for all state, unencrypted. |
+| Counting the lines before an import loads any | An earlier refusal, but each import would read its input twice. |
+| Requiring the exact count | It refuses an export that a user has extended. |
 
-**What remains, with proof.** An export that is cut after its line n has the same bytes as the output of a filter that removes the entries after line n, whatever marks the export has. The import sees only those bytes, and must accept the filtered export.
-Any mark that refuses the first therefore refuses the second.
+**Limit.** Added or repeated lines can hide as many missing ones. Exports of earlier releases have no count.
 
-**Test.** `ExportRoundTripTest.refusesOutputOfExportThatIsInterruptedAroundLineEnd`.
+**Test.** `EntryCountTest`.
 
-**Expected failure.** `ExportRoundTripTest.refusesExportThatIsTruncatedAtLineEnd`.
-
-**Cost.** None known.
+**Cost.** An export reads the state twice.

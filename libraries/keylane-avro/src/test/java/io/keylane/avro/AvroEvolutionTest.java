@@ -127,6 +127,7 @@ class AvroEvolutionTest {
 
         assertThat(JsonMeaning.findChange(formats.get(0), formats.get(1)) != null)
                 .isEqualTo(isMisread);
+        assertThat(JsonMeaning.dependsOnFormat(formats.get(0))).isEqualTo(exportedType.contains("MILLIS"));
     }
 
     @Test

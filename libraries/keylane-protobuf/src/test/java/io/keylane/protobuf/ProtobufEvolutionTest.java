@@ -1,7 +1,6 @@
 package io.keylane.protobuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
@@ -111,21 +110,6 @@ class ProtobufEvolutionTest {
                         .fromBytes(new byte[] {0x08, 1, 0x10, 2})
                         .toByteArray())
                 .containsExactly(0x08, 1);
-    }
-
-    /** Expected to fail: an export of release 0.2.0 has a removed field, which equals an unknown one of a newer producer. */
-    @Test
-    void failsToDropRemovedFieldFromExportOfSecondRelease() throws Exception {
-        var reduced = createFormat("1 payer INT32");
-        var readded = createFormat(FIELDS);
-        var imported = reduced.withFormatHistory(List.of(reduced.getValueFormat()));
-        byte[] stored = imported.toBytes(imported.fromBytes(new byte[] {0x08, 1, 0x10, 2}));
-        byte[] read = readded.withFormatHistory(List.of(reduced.getValueFormat(), readded.getValueFormat()))
-                .fromBytes(stored)
-                .toByteArray();
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(read).containsExactly(0x08, 1));
     }
 
     @Test

@@ -60,8 +60,8 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
         return OperatorTiming.subtractDelay(sourceWatermark, timing == null ? 0 : timing.inputDelayMillis());
     }
 
-    @Nullable
-    OperatorTiming findTiming(String operator) {
+    /** Returns null for an unknown operator, and for one that release 0.2.0 or earlier stored. */
+    public @Nullable OperatorTiming findTiming(String operator) {
         int stateId = findStateId(schemas, operator, "");
         return stateId < 0 ? null : schemas.get(stateId).timing();
     }

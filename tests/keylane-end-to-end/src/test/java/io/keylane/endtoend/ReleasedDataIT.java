@@ -116,7 +116,15 @@ class ReleasedDataIT extends AccountClusterFixture {
         Files.copy(fixtureDirectory.resolve("files/notes.jsonl"), workingDirectory.resolve("notes.jsonl"));
         selectCluster("new");
 
-        startJob(List.of(option, fixtureDirectory.resolve("files").resolve(fileName)), "files", END_OFFSET);
+        List<Object> options = new ArrayList<>(
+                List.of(option, fixtureDirectory.resolve("files").resolve(fileName)));
+        if (option.equals("--import") && List.of("0.1.0", "0.2.0").contains(release)) {
+            tryStartJob(options, "files", END_OFFSET)
+                    .requireFailure("'batches/windows'", "'ledger/protobuf'", "--unchanged-job");
+            options.add("--unchanged-job");
+        }
+
+        startJob(options, "files", END_OFFSET);
 
         List<String> expectedOutput = new ArrayList<>(readExpectedOutput());
         expectedOutput.removeAll(readOutputBeforeSavepoint());
@@ -138,17 +146,20 @@ class ReleasedDataIT extends AccountClusterFixture {
     }
 
     private void startJob(List<?> options, Object... jobArguments) {
+        tryStartJob(options, jobArguments).requireSuccess();
+    }
+
+    private Keylane.Result tryStartJob(List<?> options, Object... jobArguments) {
         String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .filter(entry -> entry.contains("avro") || entry.contains("protobuf"))
                 .collect(Collectors.joining(File.pathSeparator, getTestClasses() + File.pathSeparator, ""));
-        runInStartDirectory(
-                        "cluster start",
-                        List.of("--job", FixtureJob.NAME, "--class-path", classPath, "--latency", "none"),
-                        List.of("--base-port", Keylane.findFreePorts(), "--workers", 1),
-                        options,
-                        "--",
-                        List.of(jobArguments))
-                .requireSuccess();
+        return runInStartDirectory(
+                "cluster start",
+                List.of("--job", FixtureJob.NAME, "--class-path", classPath, "--latency", "none"),
+                List.of("--base-port", Keylane.findFreePorts(), "--workers", 1),
+                options,
+                "--",
+                List.of(jobArguments));
     }
 
     private void checkOutputAndState(Supplier<List<String>> output, List<String> expectedOutput) throws IOException {

@@ -41,6 +41,21 @@ public final class JsonMeaning {
         }
     }
 
+    /** Returns whether the JSON of {@code format} has a part whose unit, pattern or position only the format defines. */
+    public static boolean dependsOnFormat(String format) {
+        ResolvingFormat parsed = ResolvingFormat.parseFormat(format);
+        return parsed != null && hasInterpretation(Objects.requireNonNull(Layout.parseFormat(parsed.structure())));
+    }
+
+    private static boolean hasInterpretation(Layout layout) {
+        AnnotatedType annotated = AnnotatedType.unwrapType(layout);
+        String kind = annotated.type().kind();
+        boolean hasLogicalType = AVRO_SCALARS.contains(getBaseKind(kind)) && !AVRO_SCALARS.contains(kind);
+        return hasLogicalType
+                || INTERPRETATIONS.stream().anyMatch(annotated.values()::containsKey)
+                || annotated.type().children().stream().anyMatch(JsonMeaning::hasInterpretation);
+    }
+
     private static void checkType(Layout exportedLayout, Layout declaredLayout, String path) {
         AnnotatedType exported = AnnotatedType.unwrapType(exportedLayout);
         AnnotatedType declared = AnnotatedType.unwrapType(declaredLayout);

@@ -8,6 +8,7 @@ import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
+import io.keylane.transfer.state.ImportOptions;
 import io.keylane.worker.WorkerConfiguration;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,6 +58,9 @@ final class ClusterStartCommand implements Runnable {
     @Option(names = "--import", paramLabel = "PATH", description = "Creates the job from files, as state import does.")
     List<Path> importPaths = new ArrayList<>();
 
+    @Mixin
+    ImportOptionsMixin importOptions;
+
     @Option(names = "--coordinator-jvm-option", paramLabel = "OPTION", description = "Follows the default options.")
     List<String> coordinatorJvmOptions = new ArrayList<>();
 
@@ -68,6 +72,9 @@ final class ClusterStartCommand implements Runnable {
 
     @Override
     public void run() {
+        if (!importOptions.toOptions().equals(ImportOptions.DEFAULT) && importPaths.isEmpty()) {
+            throw new StartupException("--lower-watermark and --unchanged-job need --import");
+        }
         JobSpec job = jobOptions.toSpec();
         var spec = new ClusterSpec(
                 job.jobName(),
@@ -108,7 +115,7 @@ final class ClusterStartCommand implements Runnable {
             if (restored != null) {
                 loads.restoreSavepoint(restored, null);
             } else {
-                loads.importFiles(importPaths);
+                loads.importFiles(importPaths, importOptions.toOptions());
             }
             return loads;
         });

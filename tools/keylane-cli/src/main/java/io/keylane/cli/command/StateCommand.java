@@ -52,12 +52,13 @@ public final class StateCommand {
             @Option(names = "--replace", description = StateLoads.REPLACE_DESCRIPTION) boolean replacesJob,
             @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
                     boolean repeatsOutput,
+            @Mixin ImportOptionsMixin importOptions,
             @Parameters(paramLabel = "PATH", arity = "1..*", description = "Files, or directories of files.")
                     List<Path> paths)
             throws IOException {
         JobGraph graph = target.loadJob(classPath.classPaths);
-        target.runOperation(client ->
-                new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput).importFiles(paths));
+        target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
+                .importFiles(paths, importOptions.toOptions()));
     }
 
     @Command(
@@ -87,7 +88,7 @@ public final class StateCommand {
                 client.discardImport() ? "The import is discarded." : "The job has no unfinished import."));
     }
 
-    private static Instant parseTime(String time) {
+    static Instant parseTime(String time) {
         try {
             return Instant.ofEpochMilli(
                     time.matches("-?\\d+")

@@ -8,6 +8,7 @@ import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.StateImporter;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointRestorer;
+import io.keylane.transfer.state.ImportOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -20,9 +21,8 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
     static final String REPEAT_OUTPUT_DESCRIPTION =
             "Accepts that the results of input after the new state's offsets are published again.";
 
-    void importFiles(List<Path> paths) throws IOException {
-        try (var source = new ExportFiles(paths, graph)) {
-
+    void importFiles(List<Path> paths, ImportOptions options) throws IOException {
+        try (var source = new ExportFiles(paths, graph, options)) {
             OutputGuard guard = new ImportGuard(client::describeOutput, graph, source.getHeader(), repeatsOutput);
             new StateImporter(client, jobName, graph, source, replacesJob, guard).importState();
             System.out.printf("Imported %s into job %s.%n", source.describeCounts(), jobName);

@@ -5,15 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.FileSignature;
 import io.keylane.engine.edit.ShardEntries;
+import io.keylane.engine.edit.WatermarkLowering;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.session.Futures;
+import io.keylane.transfer.state.EarlyExportGuard;
 import io.keylane.transfer.state.EntryParser;
 import io.keylane.transfer.state.ExportHeader;
 import io.keylane.transfer.state.ExportedKeyFormats;
+import io.keylane.transfer.state.ImportOptions;
+import io.keylane.transfer.state.ImportedWatermarks;
 import io.keylane.transfer.state.JsonLine;
 import io.keylane.transfer.state.StateFormat;
 import java.io.IOException;
@@ -21,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,19 +51,21 @@ public final class ExportFiles implements ImportSource {
     private final List<Path> files;
     private final long totalBytes;
     private final ExportHeader header;
-    private final boolean isExtended;
+    private final ImportOptions options;
+    private final JobWatermarks watermarks;
+    private final BitSet omittedStateIds;
     private final StateCatalog catalog;
     private final List<StateFormat> formats;
     private final ExecutorService parsers = Executors.newFixedThreadPool(THREAD_COUNT);
     private final ArrayDeque<Future<ParsedChunk>> pendingChunks = new ArrayDeque<>();
     private LineChunks chunks;
-    private long[] watermarks = {};
-    private EventTimeState eventTime = EventTimeState.INITIAL;
+    private long[] keyGroupWatermarks = {};
     private long entryCount;
     private long skippedCount;
 
     /** Each of {@code paths} is a file, or a directory whose files are read in the order of their names. */
-    public ExportFiles(List<Path> paths, JobGraph graph) throws IOException {
+    public ExportFiles(List<Path> paths, JobGraph graph, ImportOptions options) throws IOException {
+        this.options = options;
         files = listFiles(paths);
         long byteCount = 0;
         for (Path file : files) {
@@ -69,14 +77,20 @@ public final class ExportFiles implements ImportSource {
         }
         totalBytes = byteCount;
         header = findHeader(files);
-
-        isExtended = header.isExtendedBy(graph);
-        header.checkUnreadInput(graph, isExtended);
-
         catalog = StateCatalog.EMPTY.withSchemas(
                 ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));
-
         formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
+
+        var imported = new ImportedWatermarks(header, graph, options.maxWatermark());
+        if (!header.isEarlyExport()) {
+            imported.checkConnections();
+        } else if (!options.isJobUnchanged()) {
+            EarlyExportGuard.checkJob(header, graph, formats, imported);
+        }
+        watermarks = imported.getWatermarks();
+        omittedStateIds = options.maxWatermark() == null
+                ? new BitSet()
+                : WatermarkLowering.findTimerTimeStates(catalog.schemas());
         chunks = new LineChunks(files);
     }
 
@@ -84,7 +98,7 @@ public final class ExportFiles implements ImportSource {
         return header;
     }
 
-    /** Describes what this process has read. */
+    /** Describes what has been read, also by an earlier command that this one continues. */
     public String describeCounts() {
         return "%d entries".formatted(entryCount)
                 + (skippedCount == 0 ? "" : ", without %d of removed states".formatted(skippedCount));
@@ -92,7 +106,7 @@ public final class ExportFiles implements ImportSource {
 
     @Override
     public List<SourcePosition> getPositions() {
-        return header.toPositions();
+        return watermarks.positions();
     }
 
     @Override
@@ -107,14 +121,15 @@ public final class ExportFiles implements ImportSource {
 
     @Override
     public long[] getWatermarks(int keyGroupCount) {
-        return isExtended
-                ? LongStream.generate(() -> Long.MIN_VALUE).limit(keyGroupCount).toArray()
-                : header.toWatermarks(keyGroupCount);
+        long[] stored = watermarks.keyGroupWatermarks();
+        return IntStream.range(0, keyGroupCount)
+                .mapToLong(keyGroup -> stored[keyGroup % stored.length])
+                .toArray();
     }
 
     @Override
-    public @Nullable EventTimeState getEventTime() {
-        return header.toEventTime(isExtended);
+    public EventTimeState getEventTime() {
+        return watermarks.eventTime();
     }
 
     @Override
@@ -127,11 +142,17 @@ public final class ExportFiles implements ImportSource {
         pendingChunks.clear();
         chunks.close();
         chunks = new LineChunks(files);
-        watermarks = getWatermarks(keyGroupCount);
-        eventTime = EventTimeState.resolveState(getEventTime(), watermarks);
+        keyGroupWatermarks = getWatermarks(keyGroupCount);
+        entryCount = 0;
+        skippedCount = 0;
         String prefix = getProgressPrefix();
-        return progress.isEmpty()
-                || (progress.startsWith(prefix) && chunks.seekPosition(progress.substring(prefix.length())));
+        if (!progress.startsWith(prefix)) {
+            return progress.isEmpty();
+        }
+        String[] fields = progress.substring(prefix.length()).split(" ", 3);
+        entryCount = Long.parseLong(fields[0]);
+        skippedCount = Long.parseLong(fields[1]);
+        return chunks.seekPosition(fields[2]);
     }
 
     @Override
@@ -147,11 +168,18 @@ public final class ExportFiles implements ImportSource {
             entryCount += parsed.entryCount();
             skippedCount += parsed.skippedCount();
         }
+        long totalCount = entryCount + skippedCount;
+        if (totalCount < Objects.requireNonNullElse(header.entryCount(), 0L) && !submitChunks()) {
+            throw new StartupException(
+                    ("The input has %d entries, but its header states entry_count=%d, so a file is truncated or missing. If you"
+                                    + " removed entries on purpose, remove entry_count from the header")
+                            .formatted(totalCount, header.entryCount()));
+        }
         return position == null
                 ? null
                 : new Batch(
                         entries,
-                        getProgressPrefix() + position,
+                        getProgressPrefix() + entryCount + " " + skippedCount + " " + position,
                         (double) chunks.getReadBytes() / totalBytes,
                         inputBytes);
     }
@@ -162,22 +190,21 @@ public final class ExportFiles implements ImportSource {
         chunks.close();
     }
 
-    /** Another header or job version gives the same lines another meaning. */
+    /** Another header, job version or lowering gives the same lines another meaning. */
     private String getProgressPrefix() {
-        return UUID.nameUUIDFromBytes((header + " " + catalog).getBytes(UTF_8)) + " ";
+        return UUID.nameUUIDFromBytes((header + " " + catalog + " " + options.maxWatermark()).getBytes(UTF_8)) + " ";
     }
 
     /** Returns whether any chunk is pending. */
     private boolean submitChunks() throws IOException {
-        long[] chunkWatermarks = watermarks;
-        EventTimeState chunkEventTime = eventTime;
         while (pendingChunks.size() < 2 * THREAD_COUNT) {
             LineChunks.Chunk chunk = chunks.readChunk();
             if (chunk == null) {
                 break;
             }
-            pendingChunks.addLast(parsers.submit(() -> parseChunk(
-                    chunk, new EntryParser(formats, chunkWatermarks, chunkEventTime, header.checkpoint() != null))));
+            var parser = new EntryParser(
+                    formats, keyGroupWatermarks, getEventTime(), header.checkpoint() != null, omittedStateIds);
+            pendingChunks.addLast(parsers.submit(() -> parseChunk(chunk, parser)));
         }
         return !pendingChunks.isEmpty();
     }

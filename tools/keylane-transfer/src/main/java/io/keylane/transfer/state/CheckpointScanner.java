@@ -58,8 +58,12 @@ public final class CheckpointScanner {
 
     /** The pages of one range are in order, but ranges interleave. */
     public void scanPages(List<ShardRange> ranges, PageVisitor visitor) throws IOException {
+        scanPages("Reading", ranges, visitor);
+    }
+
+    private void scanPages(String activity, List<ShardRange> ranges, PageVisitor visitor) throws IOException {
         BlockingQueue<Page> pages = new LinkedBlockingQueue<>();
-        ProgressReporter progress = new ProgressReporter("Reading checkpoint " + checkpoint.checkpoint());
+        ProgressReporter progress = new ProgressReporter(activity + " checkpoint " + checkpoint.checkpoint());
         for (int openedCount = 0, finishedCount = 0; finishedCount < ranges.size(); ) {
             while (openedCount - finishedCount < MAX_OPEN_RANGE_COUNT && openedCount < ranges.size()) {
                 ShardRange range = ranges.get(openedCount++);
@@ -76,9 +80,25 @@ public final class CheckpointScanner {
         }
     }
 
-    /** Visits the entries that belong to keys. */
-    void scanRanges(List<ShardRange> ranges, EntryVisitor visitor) throws IOException {
-        scanPages(ranges, (shard, entries, isLast) -> visitEntries(entries, visitor));
+    long countEntries(List<ShardRange> ranges) throws IOException {
+        return scanRanges("Counting the entries of", ranges, entry -> {});
+    }
+
+    /** Visits the entries that belong to keys, and returns their number. */
+    long scanRanges(List<ShardRange> ranges, EntryVisitor visitor) throws IOException {
+        return scanRanges("Reading", ranges, visitor);
+    }
+
+    private long scanRanges(String activity, List<ShardRange> ranges, EntryVisitor visitor) throws IOException {
+        long[] entryCount = {0};
+        scanPages(
+                activity,
+                ranges,
+                (shard, entries, isLast) -> visitEntries(entries, entry -> {
+                    entryCount[0]++;
+                    visitor.visitEntry(entry);
+                }));
+        return entryCount[0];
     }
 
     static void visitEntries(byte[] entries, EntryVisitor visitor) throws IOException {

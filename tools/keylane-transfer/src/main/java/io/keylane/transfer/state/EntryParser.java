@@ -1,12 +1,10 @@
 package io.keylane.transfer.state;
 
 import io.keylane.api.Limits;
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.engine.edit.ShardEntries;
-import io.keylane.engine.edit.WatermarkLowering;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.Entries;
@@ -29,18 +27,24 @@ public final class EntryParser {
     private final long[] keyGroupWatermarks;
     private final EventTimeState eventTime;
     private final boolean isExported;
-    private final BitSet timerTimeStateIds;
+    private final BitSet omittedStateIds;
     private final ByteWriter keyWriter = new ByteWriter();
     private final ByteWriter valueWriter = new ByteWriter();
 
-    /** If {@code isExported}, each expiry came from the TTL of the exported job, so the declared TTL replaces it. */
+    /**
+     * If {@code isExported}, each expiry came from the TTL of the exported job, so the declared TTL replaces it. The entries
+     * of {@code omittedStateIds} are checked, but not stored.
+     */
     public EntryParser(
-            List<StateFormat> formats, long[] keyGroupWatermarks, EventTimeState eventTime, boolean isExported) {
+            List<StateFormat> formats,
+            long[] keyGroupWatermarks,
+            EventTimeState eventTime,
+            boolean isExported,
+            BitSet omittedStateIds) {
         this.eventTime = eventTime;
         this.isExported = isExported;
         this.keyGroupWatermarks = keyGroupWatermarks;
-        timerTimeStateIds = WatermarkLowering.findTimerTimeStates(
-                formats.stream().map(StateFormat::schema).toList());
+        this.omittedStateIds = omittedStateIds;
         formats.forEach(format -> formatsByOperator
                 .computeIfAbsent(format.schema().operator(), operator -> new LinkedHashMap<>())
                 .put(format.schema().state(), format));
@@ -69,16 +73,11 @@ public final class EntryParser {
             expiry = writeValue(line, format.value(), Objects.requireNonNull(format.state()));
         }
         line.requireNoOtherField();
-        if (timerTimeStateIds.get(format.stateId())
-                && ExportHeader.isStaleTimerTime(
-                        Serializers.LONG.read(new ByteReader(valueWriter.toByteArray())),
-                        getWatermark(format, shard))) {
-            // The header's watermark was lowered, so the window's timer of that time can be set again.
-            return true;
+        if (!omittedStateIds.get(format.stateId())) {
+            ByteWriter writer = entries.getWriter(shard);
+            Entries.writeKey(writer, keyWriter.getArray(), 0, keyWriter.getSize());
+            Entries.writeCell(writer, valueWriter.getArray(), 0, valueWriter.getSize(), expiry);
         }
-        ByteWriter writer = entries.getWriter(shard);
-        Entries.writeKey(writer, keyWriter.getArray(), 0, keyWriter.getSize());
-        Entries.writeCell(writer, valueWriter.getArray(), 0, valueWriter.getSize(), expiry);
         return true;
     }
 

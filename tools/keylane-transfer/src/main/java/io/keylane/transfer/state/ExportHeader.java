@@ -7,12 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.keylane.api.JobGraph;
 import io.keylane.api.Limits;
 import io.keylane.api.function.Timer;
-import io.keylane.api.graph.GraphNode;
-import io.keylane.api.graph.Operation;
-import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SourcePosition;
@@ -23,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  * and offset of each element of {@code sourceOffsets}.
  *
  * @param formatVersion absent in version 1
+ * @param entryCount the least number of entries that an import requires; absent after a filter
  * @param keyGroupWatermarks present only if the watermarks differ
  * @param expiryLimit see {@link EventTimeState}
+ * @param watermarkChecksum see {@link WatermarkChecksum}
  * @param base64Formats the format of each {@code OPERATOR/STATE} whose values are Base64, and so name no fields
  * @param jsonFormats see {@link ExportedJsonFormats}
  * @param keyFormats see {@link ExportedKeyFormats}
@@ -43,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public record ExportHeader(
         @Nullable Integer formatVersion,
         @Nullable String checkpoint,
+        @Nullable Long entryCount,
         @Nullable List<@Nullable Offset> sourceOffsets,
         @Nullable Integer keyGroupCount,
         @Nullable Long minWatermark,
@@ -50,6 +48,7 @@ public record ExportHeader(
         @Nullable List<@Nullable Long> keyGroupWatermarks,
         @Nullable Long expiryLimit,
         @Nullable List<@Nullable OperatorTime> operators,
+        @Nullable String watermarkChecksum,
         @Nullable Map<String, String> base64Formats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> jsonFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> keyFormats,
@@ -57,10 +56,10 @@ public record ExportHeader(
         @Nullable String jobInstanceId,
         @Nullable List<@Nullable Long> pendingOutputEpochs) {
 
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
-    /** Up to this version, the JSON of a record followed its Jackson annotations. */
-    private static final int LAST_ANNOTATED_VERSION = 2;
+    /** The version of release 0.2.0. Up to it, the JSON of a record followed its Jackson annotations. */
+    private static final int LAST_EARLY_VERSION = 2;
 
     /**
      * The next offset to read in one partition.
@@ -75,12 +74,17 @@ public record ExportHeader(
             @Nullable Long watermark,
             @Nullable Integer generation,
             @JsonInclude(Include.NON_NULL) @Nullable Long finalWatermark,
-            @JsonInclude(Include.NON_NULL) @Nullable Long endOffset) {}
+            @JsonInclude(Include.NON_NULL) @Nullable Long endOffset) {
+        boolean hasEnded() {
+            return Objects.equals(watermark, Timer.END_OF_INPUT_MILLIS);
+        }
+    }
 
     /**
      * The watermarks of one operator that differ from those of the key groups. Each list has one number for all key groups,
-     * or one for each.
+     * or one for each exported key group.
      *
+     * @param predecessors see {@link io.keylane.protocol.OperatorTiming}
      * @param isRemoved true if the exported job no longer declares it; it then lacks the watermarks of the key groups
      */
     @JsonInclude(Include.NON_NULL)
@@ -88,19 +92,34 @@ public record ExportHeader(
             @Nullable String name,
             @Nullable List<@Nullable Long> watermarks,
             @Nullable List<@Nullable Long> cleanupWatermarks,
-            @Nullable Boolean isRemoved) {}
+            @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, Long> predecessors,
+            @Nullable Boolean isRemoved) {
+        String getName() {
+            return Objects.requireNonNull(name);
+        }
+    }
 
     static ExportHeader describeCheckpoint(
             PinnedCheckpoint pin,
             EventTimeState eventTime,
             List<StateFormat> formats,
+            @Nullable Long entryCount,
             @Nullable List<Long> pendingOutputEpochs) {
         long[] watermarks = pin.keyGroupWatermarks();
         long minimum = Arrays.stream(watermarks).min().orElseThrow();
         long maximum = Arrays.stream(watermarks).max().orElseThrow();
+        List<@Nullable Long> keyGroupWatermarks = minimum == maximum
+                ? null
+                : Arrays.stream(watermarks)
+                        .<@Nullable Long>mapToObj(Long::valueOf)
+                        .toList();
+        List<OperatorTime> operators = pin.catalog().listOperators().stream()
+                .map(name -> ExportedWatermarks.describeOperator(pin, eventTime, name))
+                .toList();
         return new ExportHeader(
                 FORMAT_VERSION,
                 pin.checkpoint().toString(),
+                entryCount,
                 pin.positions().stream()
                         .<@Nullable Offset>map(position -> new Offset(
                                 position.source(),
@@ -115,15 +134,11 @@ public record ExportHeader(
                 watermarks.length,
                 minimum,
                 maximum,
-                minimum == maximum
-                        ? null
-                        : Arrays.stream(watermarks)
-                                .<@Nullable Long>mapToObj(Long::valueOf)
-                                .toList(),
+                keyGroupWatermarks,
                 eventTime.expiryLimit(),
-                pin.catalog().listOperators().stream()
-                        .<@Nullable OperatorTime>map(name -> describeOperator(pin, eventTime, name))
-                        .toList(),
+                new ArrayList<>(operators),
+                WatermarkChecksum.formatChecksums(
+                        minimum, maximum, keyGroupWatermarks, eventTime.expiryLimit(), operators),
                 formats.stream()
                         .filter(StateFormat::hasBase64Values)
                         .collect(Collectors.toMap(
@@ -135,33 +150,10 @@ public record ExportHeader(
                 pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));
     }
 
-    private static OperatorTime describeOperator(PinnedCheckpoint pin, EventTimeState eventTime, String name) {
-        int keyGroupCount = pin.keyGroupWatermarks().length;
-        boolean isRemoved = eventTime.hasRemoval(name)
-                && pin.catalog().schemas().stream()
-                        .noneMatch(schema -> schema.operator().equals(name) && !schema.isRemoved());
-        // An operator that was declared again is at the watermark of its removal, until the key groups reach that.
-        long[] removalWatermarks = new long[keyGroupCount];
-        Arrays.setAll(removalWatermarks, keyGroup -> {
-            long watermark = eventTime.getWatermark(name, EventTimeState.Kind.REMOVAL, keyGroup);
-            return watermark > pin.keyGroupWatermarks()[keyGroup] ? watermark : Long.MIN_VALUE;
-        });
-        return new OperatorTime(
-                name,
-                listWatermarks(
-                        eventTime.raiseWatermarks(new EventTimeState.OperatorEntry(
-                                name, EventTimeState.Kind.EFFECTIVE, removalWatermarks)),
-                        name,
-                        isRemoved ? EventTimeState.Kind.REMOVAL : EventTimeState.Kind.EFFECTIVE,
-                        keyGroupCount),
-                listWatermarks(eventTime, name, EventTimeState.Kind.CLEANUP, keyGroupCount),
-                isRemoved ? true : null);
-    }
-
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
     public List<StateFormat> adaptFormats(List<StateFormat> formats) {
         ExportedJsonFormats.checkFormats(Objects.requireNonNullElse(jsonFormats, Map.of()), formats);
-        boolean isAnnotated = Objects.requireNonNullElse(formatVersion, 1) <= LAST_ANNOTATED_VERSION;
+        boolean isAnnotated = getFormatVersion() <= LAST_EARLY_VERSION;
         return formats.stream()
                 .map(format -> isAnnotated ? format.preferAnnotations() : format)
                 .map(format -> {
@@ -191,28 +183,37 @@ public record ExportHeader(
                     exception instanceof JacksonException jackson ? jackson.getOriginalMessage() : exception.toString();
             throw new IllegalArgumentException("the header is malformed: " + cause, exception);
         }
-        header.toPositions();
-        List<@Nullable Long> watermarks = header.keyGroupWatermarks;
-        if (header.keyGroupCount != null
-                && (header.keyGroupCount < 1 || header.keyGroupCount > Limits.MAX_KEY_GROUP_COUNT)) {
-            throw new IllegalArgumentException("key_group_count=%d must be between 1 and %d"
-                    .formatted(header.keyGroupCount, Limits.MAX_KEY_GROUP_COUNT));
-        } else if (watermarks != null
-                && (watermarks.contains(null) || !Objects.equals(header.keyGroupCount, watermarks.size()))) {
-            throw new IllegalArgumentException(
-                    "key_group_watermarks must have key_group_count=%d numbers; remove it to change the count"
-                            .formatted(header.keyGroupCount));
-        } else if (watermarks != null
-                && header.minWatermark != null
-                && Arrays.stream(header.toWatermarks(watermarks.size())).min().orElseThrow() > header.minWatermark) {
-            throw new IllegalArgumentException(
-                    "min_watermark=%d is below all key_group_watermarks, which override it; remove them to lower the watermark"
-                            .formatted(header.minWatermark));
-        }
-        header.toEventTime(false);
-        header.toFormerPartitionCounts();
-        header.toPendingOutputEpochs();
+        header.checkFields();
+        WatermarkChecksum.checkHeader(header);
         return header;
+    }
+
+    private void checkFields() {
+        toPositions();
+        toFormerPartitionCounts();
+        toPendingOutputEpochs();
+        if (keyGroupCount != null && (keyGroupCount < 1 || keyGroupCount > Limits.MAX_KEY_GROUP_COUNT)) {
+            throw new IllegalArgumentException(
+                    "key_group_count=%d must be between 1 and %d".formatted(keyGroupCount, Limits.MAX_KEY_GROUP_COUNT));
+        } else if (operators != null
+                && operators.stream().anyMatch(operator -> operator == null || operator.name == null)) {
+            throw new IllegalArgumentException("each element of operators needs a name");
+        }
+        requireNumbers("key_group_watermarks", keyGroupWatermarks);
+        for (OperatorTime operator : listOperators()) {
+            requireNumbers("watermarks of operator='%s'".formatted(operator.name), operator.watermarks);
+            requireNumbers("cleanup_watermarks of operator='%s'".formatted(operator.name), operator.cleanupWatermarks);
+            if (operator.predecessors != null && operator.predecessors.containsValue(null)) {
+                throw new IllegalArgumentException(
+                        "predecessors of operator='%s' must map names to delays".formatted(operator.name));
+            }
+        }
+    }
+
+    private static void requireNumbers(String fieldName, @Nullable List<@Nullable Long> numbers) {
+        if (numbers != null && (numbers.isEmpty() || numbers.contains(null))) {
+            throw new IllegalArgumentException(fieldName + " must be an array of one or more numbers");
+        }
     }
 
     /**
@@ -234,8 +235,12 @@ public record ExportHeader(
         return node;
     }
 
-    /** Returns the positions. One without an identity has an empty one. */
     public List<SourcePosition> toPositions() {
+        return toPositions(getMinWatermark());
+    }
+
+    /** An offset without an identity gets an empty one, and one without a watermark gets {@code defaultWatermark}. */
+    List<SourcePosition> toPositions(long defaultWatermark) {
         if (sourceOffsets == null) {
             throw new IllegalArgumentException("source_offsets must be an array");
         }
@@ -249,15 +254,7 @@ public record ExportHeader(
                 throw new IllegalArgumentException(
                         "source_offsets[%d] needs a source, a partition and an offset of at least 0"
                                 .formatted(positions.size()));
-            } else if (element.watermark == null && getMinWatermark() >= Timer.END_OF_INPUT_MILLIS) {
-                // This watermark would also mark the partition as ended.
-                throw new IllegalArgumentException(
-                        ("source_offsets[%d] has no watermark, and min_watermark=%d is the end of input of a finished job, after which"
-                                        + " no record is read. %s")
-                                .formatted(positions.size(), minWatermark, describeContinuation()));
-            } else if (element.endOffset != null
-                    && !element.endOffset.equals(element.offset)
-                    && Objects.equals(element.watermark, Timer.END_OF_INPUT_MILLIS)) {
+            } else if (element.endOffset != null && !element.endOffset.equals(element.offset) && element.hasEnded()) {
                 throw new IllegalArgumentException(
                         ("source_offsets[%d] has offset=%d instead of end_offset=%d, but its watermark marks the partition as ended,"
                                         + " so no record is read. Remove its watermark")
@@ -268,46 +265,11 @@ public record ExportHeader(
                     element.partition,
                     Objects.requireNonNullElse(element.identity, ""),
                     element.offset,
-                    Objects.requireNonNullElse(element.watermark, getMinWatermark()),
+                    Objects.requireNonNullElse(element.watermark, defaultWatermark),
                     Objects.requireNonNullElse(element.generation, 0),
                     element.finalWatermark));
         }
         return positions;
-    }
-
-    /**
-     * Refuses input for an operator that is at the end of input, to which each record would be late. {@code isExtended}
-     * is the result of {@link #isExtendedBy}.
-     */
-    public void checkUnreadInput(JobGraph graph, boolean isExtended) {
-        if (getMinWatermark() < Timer.END_OF_INPUT_MILLIS) {
-            return;
-        }
-        Map<String, Boolean> hasEndedBySource = toPositions().stream()
-                .collect(Collectors.toMap(SourcePosition::source, SourcePosition::hasEnded, Boolean::logicalAnd));
-        for (GraphNode node : graph.getNodes()) {
-            if (node.operation() instanceof Operation.Process<?, ?, ?> process
-                    && (!isExtended || listOperators().contains(process.name()))) {
-                // As after an upgrade, an operator without windows can process the records of an added source.
-                boolean acceptsAddedSource =
-                        process.function().getCleanupWatermark(Timer.END_OF_INPUT_MILLIS) == Long.MIN_VALUE;
-                for (int sourceIndex : node.findSourceIndexes()) {
-                    if (graph.getNodes().get(sourceIndex).operation() instanceof Operation.Read<?> read
-                            && !hasEndedBySource.getOrDefault(read.name(), acceptsAddedSource)) {
-                        throw new StartupException(
-                                ("source='%s' has not ended in source_offsets, but min_watermark=%d is the end of input of a finished job,"
-                                                + " so all its records would be late for operator='%s'. %s")
-                                        .formatted(read.name(), minWatermark, process.name(), describeContinuation()));
-                    }
-                }
-            }
-        }
-    }
-
-    private String describeContinuation() {
-        return ("To continue, set min_watermark to a time such as expiry_limit=%s, and remove the watermarks of operators."
-                        + " Windows that have fired can then fire again")
-                .formatted(expiryLimit);
     }
 
     public Map<String, List<Integer>> toFormerPartitionCounts() {
@@ -332,140 +294,44 @@ public record ExportHeader(
                 : pendingOutputEpochs.stream().map(Objects::requireNonNull).toList();
     }
 
-    public long[] toWatermarks(int count) {
-        long[] watermarks = new long[count];
-        Arrays.setAll(
-                watermarks,
-                keyGroup -> keyGroupWatermarks == null
-                        ? getMinWatermark()
-                        : Objects.requireNonNull(keyGroupWatermarks.get(keyGroup)));
-        return watermarks;
+    /** Returns whether release 0.1.0 or 0.2.0 wrote it. A header that an application has written has no checkpoint. */
+    public boolean isEarlyExport() {
+        return checkpoint != null && getFormatVersion() <= LAST_EARLY_VERSION;
     }
 
-    /**
-     * Returns whether a job with {@code graph} adds an operator whose input is behind {@code minWatermark}.
-     *
-     * @throws StartupException if that depends on which operators are new, and the header does not say so
-     */
-    public boolean isExtendedBy(JobGraph graph) {
-        Map<String, Long> watermarksBySource = toPositions().stream()
-                .collect(Collectors.toMap(SourcePosition::source, SourcePosition::watermark, Math::min));
-        if (checkpoint != null && getMinWatermark() > Long.MIN_VALUE && (operators == null || keyGroupCount == null)) {
-            for (var read : graph.getOperations(Operation.Read.class)) {
-                if (!watermarksBySource.containsKey(read.name())) {
-                    throw new StartupException(
-                            ("The export has no offset for source='%s', whose records an added operator would drop as late"
-                                            + " unless the header has key_group_count and lists all operators of the exported job."
-                                            + " Add them, as in \"operators\":[{\"name\":\"OPERATOR\"}], or import for the exported version"
-                                            + " and upgrade afterwards")
-                                    .formatted(read.name()));
-                }
-            }
-        }
-        if (operators == null || keyGroupCount == null) {
-            return false;
-        }
-        List<String> sources = graph.getOperations(Operation.Read.class).stream()
-                .map(Operation.Read::name)
-                .toList();
-        boolean hasNewSource = !watermarksBySource.keySet().containsAll(sources);
-        boolean hasSourceBehind = sources.stream()
-                .anyMatch(source -> watermarksBySource.getOrDefault(source, Long.MAX_VALUE) < getMinWatermark());
-        return new OperatorChanges(operators, graph).needsCatchUp(hasNewSource, hasSourceBehind, checkpoint != null);
+    int getFormatVersion() {
+        return Objects.requireNonNullElse(formatVersion, 1);
     }
 
-    /** {@code isExtended} is the result of {@link #isExtendedBy}. Returns null if the header lists no operators. */
-    public @Nullable EventTimeState toEventTime(boolean isExtended) {
-        if (operators == null) {
-            return null;
-        }
-        var state = new EventTimeState(List.of(), Objects.requireNonNullElse(expiryLimit, Long.MAX_VALUE));
-        for (OperatorTime operator : operators) {
-            if (operator == null || operator.name == null) {
-                throw new IllegalArgumentException("each element of operators needs a name");
-            }
-            state = raiseWatermarks(state, operator.name, EventTimeState.Kind.EFFECTIVE, operator.watermarks);
-            state = raiseWatermarks(state, operator.name, EventTimeState.Kind.CLEANUP, operator.cleanupWatermarks);
-        }
-        state = removeStaleCleanupWatermarks(state);
-        return isExtended
-                ? state.keepWatermarks(listOperators(), toWatermarks(Objects.requireNonNull(keyGroupCount)))
-                : state;
-    }
-
-    /**
-     * A checkpoint's cleanup watermark exceeds its operator's watermark by at most 1 ms, within the timers of one time. A
-     * higher one is from before the header's watermark was lowered, and would close windows that are open again.
-     * If a source is still that far, only the key groups were merged at their lowest watermark, and the windows stay closed.
-     */
-    private EventTimeState removeStaleCleanupWatermarks(EventTimeState state) {
-        long sourceWatermark = toPositions().stream()
-                .filter(position -> !position.hasEnded())
-                .mapToLong(SourcePosition::watermark)
-                .max()
-                .orElse(Long.MIN_VALUE);
-        List<EventTimeState.OperatorEntry> entries = new ArrayList<>();
-        for (EventTimeState.OperatorEntry entry : state.operators()) {
-            long[] watermarks = entry.keyGroupWatermarks().clone();
-            if (entry.kind() == EventTimeState.Kind.CLEANUP) {
-                long[] headerWatermarks = toWatermarks(watermarks.length);
-                Arrays.setAll(
-                        watermarks,
-                        keyGroup -> isStaleTimerTime(
-                                        watermarks[keyGroup],
-                                        Math.max(
-                                                sourceWatermark,
-                                                state.getEffectiveWatermark(
-                                                        entry.operator(), keyGroup, headerWatermarks)))
-                                ? Long.MIN_VALUE
-                                : watermarks[keyGroup]);
-            }
-            entries.add(new EventTimeState.OperatorEntry(entry.operator(), entry.kind(), watermarks));
-        }
-        return new EventTimeState(List.copyOf(entries), state.expiryLimit());
-    }
-
-    /** Returns whether a timer at {@code timeMillis} can only have fired at a higher watermark than {@code watermark}. */
-    static boolean isStaleTimerTime(long timeMillis, long watermark) {
-        return timeMillis > watermark && timeMillis - 1 > watermark;
-    }
-
-    /** Omits the removed ones. */
-    private List<String> listOperators() {
-        return Objects.requireNonNull(operators).stream()
-                .filter(operator -> !Boolean.TRUE.equals(Objects.requireNonNull(operator).isRemoved))
-                .map(operator -> Objects.requireNonNull(Objects.requireNonNull(operator).name))
-                .toList();
-    }
-
-    private EventTimeState raiseWatermarks(
-            EventTimeState state, String operator, EventTimeState.Kind kind, @Nullable List<@Nullable Long> numbers) {
-        if (numbers == null) {
-            return state;
-        } else if (keyGroupCount == null
-                || numbers.contains(null)
-                || (numbers.size() != 1 && numbers.size() != keyGroupCount)) {
-            throw new IllegalArgumentException(
-                    "the watermarks of operator='%s' need a key_group_count, and must be 1 or key_group_count=%d numbers"
-                            .formatted(operator, keyGroupCount));
-        }
-        long[] watermarks = new long[keyGroupCount];
-        Arrays.setAll(watermarks, keyGroup -> Objects.requireNonNull(numbers.get(keyGroup % numbers.size())));
-        return state.raiseWatermarks(new EventTimeState.OperatorEntry(operator, kind, watermarks));
-    }
-
-    private static @Nullable List<@Nullable Long> listWatermarks(
-            EventTimeState state, String operator, EventTimeState.Kind kind, int keyGroupCount) {
-        List<@Nullable Long> watermarks = IntStream.range(0, keyGroupCount)
-                .<@Nullable Long>mapToObj(keyGroup -> state.getWatermark(operator, kind, keyGroup))
-                .toList();
-        if (watermarks.stream().distinct().count() > 1) {
-            return watermarks;
-        }
-        return watermarks.contains(Long.MIN_VALUE) ? null : watermarks.subList(0, 1);
-    }
-
-    private long getMinWatermark() {
+    long getMinWatermark() {
         return Objects.requireNonNullElse(minWatermark, Long.MIN_VALUE);
+    }
+
+    List<Offset> listOffsets() {
+        return Objects.requireNonNull(sourceOffsets).stream()
+                .map(Objects::requireNonNull)
+                .toList();
+    }
+
+    List<OperatorTime> listOperators() {
+        return operators == null
+                ? List.of()
+                : operators.stream().map(Objects::requireNonNull).toList();
+    }
+
+    /** Returns the names of the operators that are not marked as removed. */
+    List<String> listDeclaredOperators() {
+        return listOperators().stream()
+                .filter(operator -> !Boolean.TRUE.equals(operator.isRemoved))
+                .map(OperatorTime::getName)
+                .toList();
+    }
+
+    @Nullable
+    OperatorTime findOperator(String name) {
+        return listOperators().stream()
+                .filter(operator -> name.equals(operator.name))
+                .findFirst()
+                .orElse(null);
     }
 }

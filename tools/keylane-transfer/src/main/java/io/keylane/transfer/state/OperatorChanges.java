@@ -4,40 +4,44 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.SourcePosition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the operators of an export's header with those of the importing job. An operator that the header does not list
  * may be a renamed one if a listed one is missing. Its watermark must then not restart, or closed windows would open.
  */
 final class OperatorChanges {
+    private final ExportHeader header;
+    private final List<String> sources;
+
     /** Listed as declared, but not in the job. */
-    private final List<String> missingNames = new ArrayList<>();
+    private final List<String> missingNames;
 
     /** In the job, but not listed. */
     private final List<String> unlistedNames = new ArrayList<>();
 
-    private final List<String> removedNames = new ArrayList<>();
     private boolean hasAddedOperator;
-    private boolean hasAddedOperatorAfterDelay;
 
-    OperatorChanges(List<ExportHeader.@Nullable OperatorTime> operators, JobGraph graph) {
-        for (ExportHeader.OperatorTime operator : operators) {
-            boolean isRemoved =
-                    Boolean.TRUE.equals(Objects.requireNonNull(operator).isRemoved());
-            (isRemoved ? removedNames : missingNames).add(Objects.requireNonNull(operator.name()));
-        }
+    /** Whether the output of other operators reaches an added one below the watermark of a key group. */
+    private boolean hasTrailingInput;
+
+    OperatorChanges(ExportHeader header, JobGraph graph) {
+        this.header = header;
+        sources = graph.getOperations(Operation.Read.class).stream()
+                .map(Operation.Read::name)
+                .toList();
+        missingNames = new ArrayList<>(header.listDeclaredOperators());
         for (GraphNode node : graph.getNodes()) {
             if (node.operation() instanceof Operation.Process<?, ?, ?> process
                     && !missingNames.removeIf(process.name()::equals)) {
                 hasAddedOperator = true;
-                hasAddedOperatorAfterDelay |=
-                        IntStream.range(1, node.keyedDepth()).anyMatch(depth -> graph.getOutputDelayMillis(depth) > 0);
-                if (!removedNames.contains(process.name())) {
+                hasTrailingInput |= IntStream.range(1, node.keyedDepth())
+                        .anyMatch(
+                                depth -> graph.getOutputDelayMillis(depth) > 0 || header.keyGroupWatermarks() != null);
+                if (header.findOperator(process.name()) == null) {
                     unlistedNames.add(process.name());
                 }
             }
@@ -45,17 +49,35 @@ final class OperatorChanges {
     }
 
     /**
-     * Returns whether an added operator must start without a watermark.
+     * Returns whether an added operator must start without a watermark, because its input is behind {@code minWatermark}.
      *
-     * @param hasSourceBehind true for a source that was removed, but also for an idle one
-     * @param listsAllOperators false for a header that no export wrote, which may list only those that are ahead
-     * @throws StartupException if that is so, unless the operator is a renamed one
+     * @throws StartupException if that depends on which operators are new, and the header does not say so
      */
-    boolean needsCatchUp(boolean hasNewSource, boolean hasSourceBehind, boolean listsAllOperators) {
+    boolean needsCatchUp(List<SourcePosition> positions, long minWatermark) {
+        List<String> newSources = new ArrayList<>(sources);
+        positions.forEach(position -> newSources.remove(position.source()));
+        // A header that no export wrote may list only the operators that are ahead.
+        boolean isExport = header.checkpoint() != null;
+        if (header.operators() == null || header.keyGroupCount() == null) {
+            if (isExport && minWatermark > Long.MIN_VALUE && !newSources.isEmpty()) {
+                throw new StartupException(
+                        ("The export has no offset for source='%s', whose records an added operator would drop as late"
+                                        + " unless the header has key_group_count and lists all operators of the exported job."
+                                        + " Add them, as in \"operators\":[{\"name\":\"OPERATOR\"}], or import for the exported version"
+                                        + " and upgrade afterwards")
+                                .formatted(newSources.get(0)));
+            }
+            return false;
+        }
+        // That holds for a source that was removed, but also for an idle one.
+        boolean hasSourceBehind = positions.stream()
+                .anyMatch(position -> sources.contains(position.source()) && position.watermark() < minWatermark);
+        boolean hasRemovedOperator =
+                header.listDeclaredOperators().size() < header.listOperators().size();
         boolean mayBeRenamed = !missingNames.isEmpty() && !unlistedNames.isEmpty();
-        boolean isInputBehind = hasNewSource
-                || (hasSourceBehind && (!mayBeRenamed || !removedNames.isEmpty()))
-                || (hasAddedOperatorAfterDelay && listsAllOperators);
+        boolean isInputBehind = !newSources.isEmpty()
+                || (hasSourceBehind && (!mayBeRenamed || hasRemovedOperator))
+                || (hasTrailingInput && isExport);
         if (isInputBehind && mayBeRenamed) {
             throw new StartupException(
                     ("The header lists operator='%s', which the job lacks, but not operator='%s'. A renamed operator keeps its"

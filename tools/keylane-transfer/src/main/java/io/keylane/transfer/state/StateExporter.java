@@ -83,8 +83,7 @@ public final class StateExporter {
     /** Output from two checkpoints is never mixed. */
     private void runPinned(OutputStream output, QueryAction action) throws IOException {
         PinnedScan.runScan(client, scanner -> {
-            var lineOutput = new PartialLineOutput(output);
-            var deferredOutput = new DeferredOutput(lineOutput);
+            var deferredOutput = new DeferredOutput(output);
             JsonGenerator generator = ValueJson.MAPPER.createGenerator(deferredOutput);
             try {
                 action.runQuery(new StateQuery(scanner, graph, generator));
@@ -94,7 +93,6 @@ public final class StateExporter {
                         : exception;
             }
             generator.flush();
-            lineOutput.finishOutput();
             return scanner.getCheckpoint();
         });
     }

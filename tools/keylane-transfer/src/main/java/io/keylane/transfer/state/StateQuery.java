@@ -6,6 +6,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.chain.StoredFragmentWatermarks;
 import io.keylane.engine.edit.ShardRange;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateSchema;
@@ -35,16 +36,23 @@ final class StateQuery {
         this.generator = generator;
     }
 
-    /** Writes a header line, then one line per entry. */
+    /** Writes a header line, then one line per entry. A first scan counts the entries for the header. */
     void writeAllEntries(Function<PinnedCheckpoint, List<Long>> pendingOutputFinder) throws IOException {
+        List<ShardRange> ranges = ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length);
+        long entryCount = scanner.countEntries(ranges);
         generator.setRootValueSeparator(null);
         generator.writePOJO(ExportHeader.describeCheckpoint(
-                checkpoint, readEventTime(), formats, pendingOutputFinder.apply(checkpoint)));
+                checkpoint, readEventTime(), formats, entryCount, pendingOutputFinder.apply(checkpoint)));
         generator.writeRaw('\n');
-        scanner.scanRanges(ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length), entry -> {
+        long writtenCount = scanner.scanRanges(ranges, entry -> {
             writeEntry(entry);
             generator.writeRaw('\n');
         });
+        if (writtenCount != entryCount) {
+            throw new StartupException(
+                    "Two scans of checkpoint %s found %d and %d entries, so its replicas differ. Discard the output"
+                            .formatted(checkpoint.checkpoint(), entryCount, writtenCount));
+        }
     }
 
     /** Writes one object with the key's entries. {@code keyText} is a string key itself, and otherwise JSON. */
@@ -54,9 +62,15 @@ final class StateQuery {
         int shard = KeyGroups.getKeyGroup(key, checkpoint.keyGroupWatermarks().length);
         generator.writeStartObject();
         JsonNode header = ValueJson.MAPPER.valueToTree(
-                ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats, null));
+                ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats, null, null));
         for (Map.Entry<String, JsonNode> field : header.properties()) {
-            if (!Set.of("key_group_watermarks", "job_instance_id", "operators", "base64_formats", "json_formats")
+            if (!Set.of(
+                            "key_group_watermarks",
+                            "job_instance_id",
+                            "operators",
+                            "watermark_checksum",
+                            "base64_formats",
+                            "json_formats")
                     .contains(field.getKey())) {
                 generator.writePOJOField(field.getKey(), field.getValue());
             }

@@ -1,171 +1,203 @@
 package io.keylane.transfer.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.keylane.transfer.state.TestExports.addSource;
+import static io.keylane.transfer.state.TestExports.addWindow;
+import static io.keylane.transfer.state.TestExports.createCatalog;
+import static io.keylane.transfer.state.TestExports.createChain;
+import static io.keylane.transfer.state.TestExports.exportHeader;
+import static io.keylane.transfer.state.TestExports.importWatermarks;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.keylane.api.JobGraph;
 import io.keylane.api.function.Timer;
-import io.keylane.api.state.State;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
-import io.keylane.protocol.PinnedCheckpoint;
-import io.keylane.protocol.Placement;
+import io.keylane.protocol.EventTimeState.Kind;
+import io.keylane.protocol.EventTimeState.OperatorEntry;
+import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
-import io.keylane.protocol.StateSchema;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Exports the watermarks of a chain with an output delay of 100 ms, edits the header, and imports it. */
 class ExportHeaderTest {
-    private static final long[] KEY_GROUP_WATERMARKS = {4, 4};
+    private static final long END = Timer.END_OF_INPUT_MILLIS;
+    private static final SourcePosition ACTIVE = new SourcePosition("input", 0, "file", 7, 1500);
+    private static final SourcePosition ENDED = new SourcePosition("input", 0, "file", 7, END);
+    private static final JobWatermarks RUNNING = new JobWatermarks(
+            List.of(ACTIVE),
+            new long[] {800, 850},
+            new EventTimeState(
+                    List.of(
+                            new OperatorEntry("first", Kind.EFFECTIVE, new long[] {999, 1200}),
+                            new OperatorEntry("second", Kind.CLEANUP, new long[] {801, 850})),
+                    1500));
+
+    private final JobGraph graph = createChain(true, 100);
+    private final StateCatalog catalog = createCatalog(graph);
+    private final ObjectNode header = exportHeader(catalog, RUNNING);
+
+    @TempDir
+    Path directory;
 
     @Test
     void keepsWatermarksOfOperatorsThatAreAhead() throws IOException {
-        var eventTime = new EventTimeState(
-                List.of(
-                        new EventTimeState.OperatorEntry(
-                                "first", EventTimeState.Kind.EFFECTIVE, new long[] {999, 1200}),
-                        new EventTimeState.OperatorEntry("first", EventTimeState.Kind.CLEANUP, new long[] {990, 990})),
-                1500);
-
-        ExportHeader header = writeAndParseHeader(eventTime);
-
-        assertThat(header.toEventTime(false)).usingRecursiveComparison().isEqualTo(eventTime);
-        assertThat(header.toWatermarks(2)).isEqualTo(KEY_GROUP_WATERMARKS);
+        assertThat(importHeader(header)).usingRecursiveComparison().isEqualTo(RUNNING);
     }
 
     @Test
     void keepsWatermarksOfExportedOperatorsIfJobAddsOthers() throws IOException {
-        EventTimeState imported = writeAndParseHeader(EventTimeState.INITIAL).toEventTime(true);
+        addWindow(addSource(graph, "other"), "added", 0);
 
-        assertThat(imported.getWatermark("second", EventTimeState.Kind.EFFECTIVE, 1))
-                .isEqualTo(4);
-        assertThat(imported.getWatermark("added", EventTimeState.Kind.EFFECTIVE, 1))
-                .isEqualTo(Long.MIN_VALUE);
+        assertThat(getWatermark(importHeader(header), "second", 1)).isEqualTo(850);
+        assertThat(getWatermark(importHeader(header), "added", 1)).isEqualTo(Long.MIN_VALUE);
     }
 
     @Test
     void keepsWatermarkOfRemovedOperatorBehindThoseOfKeyGroups() throws IOException {
-        EventTimeState eventTime = EventTimeState.INITIAL.recordRemovals(List.of("removed"), new long[] {2, 2});
+        addWindow(addSource(graph, "other"), "removed", 0);
+        EventTimeState eventTime = RUNNING.eventTime().recordRemovals(List.of("removed"), new long[] {2, 2});
+        StateCatalog stored = createCatalog(graph).withSchemas(catalog.schemas());
 
-        EventTimeState imported = writeAndParseHeader(eventTime).toEventTime(true);
+        JobWatermarks imported =
+                importHeader(exportHeader(stored, new JobWatermarks(List.of(ACTIVE), new long[] {4, 4}, eventTime)));
 
-        assertThat(imported.getWatermark("removed", EventTimeState.Kind.EFFECTIVE, 1))
-                .isEqualTo(2);
-    }
-
-    @Test
-    void refusesNewOffsetsAtWatermarkOfFinishedJob() {
-        byte[] json = """
-                {"source_offsets":[{"source":"input","partition":0,"offset":0}],"min_watermark":%d,"expiry_limit":50}""".formatted(Timer.END_OF_INPUT_MILLIS).getBytes(UTF_8);
-
-        assertThatThrownBy(() -> ExportHeader.parseHeader(json, 0, json.length))
-                .hasMessageContainingAll("finished job", "expiry_limit=50");
-    }
-
-    @ParameterizedTest(name = "min_watermark={0} watermarks={1}")
-    @CsvSource({"1000,,true", "999,,true", "998,,false", "50,,false", "50,[1000],true", "50,[60],false"})
-    void keepsCleanupWatermarkUnlessWatermarkIsLowered(long minWatermark, String watermarks, boolean isKept) {
-        ExportHeader header = parseHeader("""
-                {"source_offsets":[],"key_group_count":2,"min_watermark":%d,
-                "operators":[{"name":"op","watermarks":%s,"cleanup_watermarks":[1000]}]}""".formatted(minWatermark, watermarks));
-
-        for (boolean isExtended : List.of(false, true)) {
-            assertThat(header.toEventTime(isExtended).getWatermark("op", EventTimeState.Kind.CLEANUP, 1))
-                    .isEqualTo(isKept ? 1000 : Long.MIN_VALUE);
-        }
-    }
-
-    @ParameterizedTest(name = "sourceWatermark={0}")
-    @CsvSource({"1000,true", "50,false", Timer.END_OF_INPUT_MILLIS + ",false"})
-    void keepsCleanupWatermarkOfMergedKeyGroups(long sourceWatermark, boolean isKept) {
-        ExportHeader header = parseHeader("""
-                {"source_offsets":[{"source":"input","partition":0,"identity":"a","offset":7,"watermark":%d}],
-                "key_group_count":2,"min_watermark":50,"operators":[{"name":"op","cleanup_watermarks":[1000]}]}""".formatted(sourceWatermark));
-
-        assertThat(header.toEventTime(false).getWatermark("op", EventTimeState.Kind.CLEANUP, 1))
-                .isEqualTo(isKept ? 1000 : Long.MIN_VALUE);
+        assertThat(getWatermark(imported, "removed", 1)).isEqualTo(2);
     }
 
     @Test
     void keepsWatermarksOfOperatorThatWasDeclaredAgain() throws IOException {
         EventTimeState eventTime = EventTimeState.INITIAL
-                .recordRemovals(List.of("first"), new long[] {2, 900})
-                .raiseWatermarks(
-                        new EventTimeState.OperatorEntry("first", EventTimeState.Kind.CLEANUP, new long[] {2, 900}));
+                .recordRemovals(List.of("second"), new long[] {2, 900})
+                .raiseWatermarks(new OperatorEntry("second", Kind.CLEANUP, new long[] {2, 900}));
 
-        EventTimeState imported = writeAndParseHeader(eventTime).toEventTime(false);
+        JobWatermarks imported =
+                importHeader(exportHeader(catalog, new JobWatermarks(List.of(ACTIVE), new long[] {4, 4}, eventTime)));
 
-        assertThat(imported.getEffectiveWatermark("first", 0, KEY_GROUP_WATERMARKS))
-                .isEqualTo(4);
-        assertThat(imported.getEffectiveWatermark("first", 1, KEY_GROUP_WATERMARKS))
-                .isEqualTo(900);
-        assertThat(imported.getWatermark("first", EventTimeState.Kind.CLEANUP, 1))
-                .isEqualTo(900);
+        assertThat(getWatermark(imported, "second", 0)).isEqualTo(4);
+        assertThat(getWatermark(imported, "second", 1)).isEqualTo(900);
+        assertThat(imported.eventTime().getWatermark("second", Kind.CLEANUP, 1)).isEqualTo(900);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "min_watermark":800                   | "min_watermark":799
+            "max_watermark":850                   | "max_watermark":851
+            "expiry_limit":1500                   | "expiry_limit":5
+            800                                   | 50
+            \\[800,850]                           | [850,800]
+            \\[999,1200]                          | [999,1199]
+            \\[801,850]                           | null
+            "watermark_checksum":"[^"]*"          | "watermark_checksum":null
+            """)
+    void refusesEditedWatermarks(String pattern, String replacement) {
+        assertThatThrownBy(() -> importHeader(header.toString().replaceAll(pattern, replacement)))
+                .hasMessageContainingAll("were edited", "--lower-watermark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'max_watermark':900",
+                "'key_group_watermarks':[900,901]",
+                "'max_watermark':50,'operators':[{'name':'second','cleanup_watermarks':[52]}]"
+            })
+    void refusesLoweredWatermarkInExportWithoutChecksum(String fields) {
+        String edited =
+                "{'format_version':3,'source_offsets':[],'key_group_count':2,'min_watermark':50," + fields + "}";
+
+        assertThatThrownBy(() -> importWatermarks(directory, edited, createChain(false, 0), ImportOptions.DEFAULT))
+                .hasMessageContainingAll("watermark=50", "--lower-watermark");
     }
 
     @Test
-    void refusesLoweredWatermarkThatKeyGroupWatermarksOverride() {
-        assertThatThrownBy(() -> parseHeader("""
-                        {"source_offsets":[],"key_group_count":2,"min_watermark":50,"key_group_watermarks":[900,901]}""")).hasMessageContainingAll("min_watermark=50", "key_group_watermarks");
+    void acceptsRenamedOperatorAndWatermarksThatWereRoundedToDoubles() throws IOException {
+        var cleanup = new OperatorEntry("former", Kind.CLEANUP, new long[] {END - 3000});
+        JobGraph exported = new JobGraph();
+        addWindow(addSource(exported, "input"), "former", 3000);
+        String edited = exportHeader(
+                        createCatalog(exported),
+                        new JobWatermarks(List.of(ENDED), new long[] {END}, new EventTimeState(List.of(cleanup), 50)))
+                .toString()
+                .replace("former", "second")
+                .replace(Long.toString(END), "9223372036854776000")
+                .replace(Long.toString(END - 3000), "9223372036854773000");
+
+        assertThat(getWatermark(importHeader(edited), "second", 0)).isEqualTo(END);
+    }
+
+    @ParameterizedTest(name = "mergesLists={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsWindowsClosedWithAnotherKeyGroupCount(boolean mergesLists) throws IOException {
+        String edited = header.put("key_group_count", 3).toString();
+        if (mergesLists) {
+            edited = edited.replace("[800,850]", "null")
+                    .replace("[999,1200]", "[999]")
+                    .replace("[801,850]", "[850]");
+        }
+
+        JobWatermarks imported = importHeader(edited);
+
+        assertThat(imported.keyGroupWatermarks()).containsExactly(800, 800, 800);
+        assertThat(getWatermark(imported, "first", 1)).isEqualTo(999);
+        assertThat(imported.eventTime().getWatermark("second", Kind.CLEANUP, 2)).isEqualTo(850);
+    }
+
+    @ParameterizedTest(name = "maxWatermark={0}")
+    @ValueSource(longs = {50, 900})
+    void lowersEachOperatorByItsInputDelayAndOpensLaterWindows(long maxWatermark) throws IOException {
+        JobWatermarks imported = importWatermarks(directory, header, graph, new ImportOptions(maxWatermark, false));
+
+        assertThat(imported.positions().get(0).watermark()).isEqualTo(maxWatermark);
+        assertThat(getWatermark(imported, "first", 0)).isEqualTo(maxWatermark);
+        assertThat(getWatermark(imported, "second", 0)).isEqualTo(maxWatermark - 100);
+        assertThat(imported.eventTime().getWatermark("second", Kind.CLEANUP, 0)).isEqualTo(Long.MIN_VALUE);
+        assertThat(imported.eventTime().expiryLimit()).isEqualTo(maxWatermark);
+    }
+
+    @Test
+    void refusesNewOffsetsOfFinishedJobUntilWatermarkIsLowered() throws IOException {
+        ObjectNode finished = exportHeader(
+                catalog, new JobWatermarks(List.of(ENDED), new long[] {END}, new EventTimeState(List.of(), 50)));
+        finished.putArray("source_offsets")
+                .addObject()
+                .put("source", "input")
+                .put("partition", 0)
+                .put("offset", 0);
+
+        assertThatThrownBy(() -> importHeader(finished))
+                .hasMessageContainingAll("finished job", "--lower-watermark", "expiry_limit=50");
+        assertThat(importWatermarks(directory, finished, graph, new ImportOptions(50L, false))
+                        .positions())
+                .containsExactly(new SourcePosition("input", 0, "", 0, 50));
     }
 
     @Test
     void refusesChangedOffsetOfEndedPartitionUntilItsWatermarkIsRemoved() throws IOException {
-        var ended = new SourcePosition("input", 0, "file", 7, Timer.END_OF_INPUT_MILLIS);
-        String exported = writeHeader(EventTimeState.INITIAL, List.of(ended));
+        String exported = exportHeader(
+                        catalog, new JobWatermarks(List.of(ENDED), new long[] {4}, EventTimeState.INITIAL))
+                .toString();
         String rewound = exported.replace("\"offset\":7", "\"offset\":0");
 
-        assertThat(parseHeader(exported).toPositions()).containsExactly(ended);
-        assertThatThrownBy(() -> parseHeader(rewound)).hasMessageContainingAll("offset=0", "end_offset=7");
-        assertThat(parseHeader(rewound.replace(",\"watermark\":" + Timer.END_OF_INPUT_MILLIS, ""))
-                        .toPositions())
+        assertThat(importHeader(exported).positions()).containsExactly(ENDED);
+        assertThatThrownBy(() -> importHeader(rewound)).hasMessageContainingAll("offset=0", "end_offset=7");
+        assertThat(importHeader(rewound.replace(",\"watermark\":" + END, "")).positions())
                 .containsExactly(new SourcePosition("input", 0, "file", 0, 4));
     }
 
-    /** Expected to fail: release 0.2.0 wrote no end_offset, so the header equals that of a partition that ends at 3. */
-    @Test
-    void failsToRefuseChangedOffsetOfEndedPartitionInExportOfEarlierRelease() {
-        String rewound = """
-                {"format_version":2,"source_offsets":[{"source":"input","partition":0,"identity":"file","offset":3,"watermark":%d}]}""".formatted(Timer.END_OF_INPUT_MILLIS);
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThatThrownBy(() -> parseHeader(rewound)));
+    private JobWatermarks importHeader(Object text) throws IOException {
+        return importWatermarks(directory, text, graph, ImportOptions.DEFAULT);
     }
 
-    private static ExportHeader parseHeader(String text) {
-        byte[] json = text.getBytes(UTF_8);
-        return ExportHeader.parseHeader(json, 0, json.length);
-    }
-
-    private static ExportHeader writeAndParseHeader(EventTimeState eventTime) throws IOException {
-        return parseHeader(writeHeader(eventTime, List.of()));
-    }
-
-    private static String writeHeader(EventTimeState eventTime, List<SourcePosition> positions) throws IOException {
-        var catalog = new StateCatalog(Stream.of("first", "second", "removed")
-                .map(operator -> new StateSchema(
-                        operator, "", StateSchema.Kind.TIMERS, "", "", "", State.NO_EXPIRY, operator.equals("removed")))
-                .toList());
-        var placement = new Placement(1, List.of(), new int[0], List.of());
-        var pin = new PinnedCheckpoint(
-                1,
-                "instance",
-                1,
-                new CheckpointId(1, 7),
-                positions,
-                catalog,
-                placement,
-                KEY_GROUP_WATERMARKS,
-                eventTime,
-                Map.of());
-        return ValueJson.MAPPER.writeValueAsString(
-                ExportHeader.describeCheckpoint(pin, eventTime, List.of(), List.of()));
+    private static long getWatermark(JobWatermarks watermarks, String operator, int keyGroup) {
+        return watermarks.eventTime().getEffectiveWatermark(operator, keyGroup, watermarks.keyGroupWatermarks());
     }
 }

@@ -141,6 +141,7 @@ class ExportRoundTripTest {
     }
 
     private final JobGraph graph = JobGraph.buildGraph(new Declarations(), List.of());
+    private ImportOptions options = ImportOptions.DEFAULT;
 
     @TempDir
     Path directory;
@@ -149,13 +150,17 @@ class ExportRoundTripTest {
         return Files.writeString(directory.resolve(name), text.replace('\'', '"'));
     }
 
+    private ExportFiles openDirectory(JobGraph importingGraph) throws IOException {
+        return new ExportFiles(List.of(directory), importingGraph, options);
+    }
+
     private List<String> importAndRender() throws IOException {
         return importAndRender(graph);
     }
 
     private List<String> importAndRender(JobGraph graph) throws IOException {
         List<String> lines = new ArrayList<>();
-        try (var source = new ExportFiles(List.of(directory), graph)) {
+        try (var source = openDirectory(graph)) {
             source.seekProgress("", 1);
             List<StateFormat> formats = StateFormat.listFormats(graph, source.getCatalog());
             for (var batch = source.readBatch(); batch != null; batch = source.readBatch()) {
@@ -189,7 +194,7 @@ class ExportRoundTripTest {
     void replacesExpiryOnlyInAnExport(boolean isExported, String expectedExpiry) throws IOException {
         writeFile(
                 "a",
-                (isExported ? "{'checkpoint':'1-1'," + HEADER.substring(1) : HEADER) + "\n"
+                (isExported ? "{'format_version':3,'checkpoint':'1-1'," + HEADER.substring(1) : HEADER) + "\n"
                         + LINES.get(1).replace("1004", "104"));
         assertThat(importAndRender()).containsExactly(LINES.get(1).replace("1004", expectedExpiry));
     }
@@ -243,17 +248,6 @@ class ExportRoundTripTest {
         assertThat(isExtendedByJob(fields, createChainedJob(outputDelayMillis))).isEqualTo(isExtended);
     }
 
-    /** Expected to fail: the header of release 0.1.0 does not show that the second operator is new. */
-    @Test
-    void failsToRestartWatermarkForOperatorThatIsAddedAfterOutputDelayToExportOfFirstRelease() {
-        boolean isExtended = isExtendedByJob(
-                "'checkpoint':'1-5','source_offsets':[{'source':'input','partition':0,'offset':7}]",
-                createChainedJob(1000));
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(isExtended).isTrue());
-    }
-
     private static Job createChainedJob(long outputDelayMillis) {
         return new Declarations() {
             @Override
@@ -273,16 +267,6 @@ class ExportRoundTripTest {
         };
     }
 
-    /** Expected to fail: the header of release 0.2.0 lists a removed operator like a declared one. */
-    @Test
-    void failsToRestartWatermarkForOperatorThatWasRemovedInExportOfEarlierRelease() {
-        boolean isExtended = isExtendedByJob(
-                "'format_version':2,'source_offsets':[{'source':'input','partition':0,'offset':7,'watermark':10}],'operators':[{'name':'op'}]");
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(isExtended).isTrue());
-    }
-
     private static boolean isExtendedByJob(String headerFields) {
         return isExtendedByJob(headerFields, new Declarations());
     }
@@ -291,7 +275,8 @@ class ExportRoundTripTest {
         byte[] json = ("{'key_group_count':2,'min_watermark':100," + headerFields + "}")
                 .replace('\'', '"')
                 .getBytes(UTF_8);
-        return ExportHeader.parseHeader(json, 0, json.length).isExtendedBy(JobGraph.buildGraph(job, List.of()));
+        ExportHeader header = ExportHeader.parseHeader(json, 0, json.length);
+        return new OperatorChanges(header, JobGraph.buildGraph(job, List.of())).needsCatchUp(header.toPositions(), 100);
     }
 
     @Test
@@ -375,7 +360,7 @@ class ExportRoundTripTest {
             {'operator':'op','key':{'id':null},'state':'total','value':1}            | key.id must not be null
             {'operator':'op','key':{'id':1},'state':'profile','value':{'is_open':1}} | value.is_open is a JSON number
             {'operator':'op','key':{'id':1},'state':'profile','value':{'ratio':16777217}} | its type cannot hold
-            {'format_version':4,'source_offsets':[],'new_field':1}                   | format_version=4
+            {'format_version':5,'source_offsets':[],'new_field':1}                   | format_version=5
             {'source_offsets':[]}                                                    | differs from the first
             """)
     void reportsFileLineAndCauseWithoutData(String line, String expectedCause) throws IOException {
@@ -401,17 +386,18 @@ class ExportRoundTripTest {
         String largeLine = LINES.get(2).replace("line", "x".repeat(3 << 20)) + "\n";
         writeFile("a", HEADER + "\n" + largeLine.repeat(7) + "malformed");
         String progress;
-        try (var source = new ExportFiles(List.of(directory), graph)) {
+        try (var source = openDirectory(graph)) {
             source.seekProgress("", 1);
             progress = source.readBatch().progress();
             assertThatThrownBy(source::readBatch).hasMessageContaining(":9: ");
         }
 
         writeFile("a", HEADER + "\n" + largeLine.repeat(7) + LINES.get(3));
-        try (var source = new ExportFiles(List.of(directory), graph)) {
+        try (var source = openDirectory(graph)) {
             assertThat(source.seekProgress(progress, 1)).isTrue();
-            source.readBatch();
-            assertThat(source.describeCounts()).isEqualTo("2 entries");
+            assertThat(source.readBatch().inputBytes())
+                    .isEqualTo(largeLine.length() + LINES.get(3).length());
+            assertThat(source.describeCounts()).isEqualTo("8 entries");
             writeFile("a", HEADER + "\n" + largeLine.replace('x', 'y').repeat(7));
             assertThat(source.seekProgress(progress, 1)).isFalse();
         }
@@ -430,15 +416,13 @@ class ExportRoundTripTest {
         return JobGraph.buildGraph(job, List.of());
     }
 
-    @ParameterizedTest(name = "timerTime={0} watermarks={1}")
-    @CsvSource({"101,,1", "102,,0", "999,,0", "999,[998],1"})
-    void omitsTimerTimeOfWindowsFromBeforeWatermarkWasLowered(long timerTime, String watermarks, int expectedCount)
+    @ParameterizedTest(name = "timerTime={0} maxWatermark={1}")
+    @CsvSource({"101,,1", "999,,1", "101,100,0", "101,50,0"})
+    void omitsTimerTimeOfWindowsOnlyIfWatermarkIsLowered(long timerTime, Long maxWatermark, int expectedCount)
             throws IOException {
-        String fields = "'key_group_count':1,'operators':[{'name':'counts','watermarks':%s}],".formatted(watermarks);
+        options = new ImportOptions(maxWatermark, false);
         writeFile(
-                "a",
-                "{" + fields + HEADER.substring(1)
-                        + "\n{'operator':'counts','key':'a','state':'timer-time','value':%d}".formatted(timerTime));
+                "a", HEADER + "\n{'operator':'counts','key':'a','state':'timer-time','value':%d}".formatted(timerTime));
 
         assertThat(importAndRender(createWindowGraph(Windows.createTumbling(Duration.ofSeconds(1)))))
                 .hasSize(expectedCount);
@@ -455,17 +439,10 @@ class ExportRoundTripTest {
             }
         };
         String line = "{'operator':'op','key':{'id':1,'region':'a'},'state':'timer-time','value':999}";
+        options = new ImportOptions(50L, false);
         writeFile("a", HEADER + "\n" + line);
 
         assertThat(importAndRender(JobGraph.buildGraph(job, List.of()))).containsExactly(line);
-    }
-
-    /** Expected to fail: the file equals an export whose last entries a user has removed, which must be accepted. */
-    @Test
-    void refusesExportThatIsTruncatedAtLineEnd() throws IOException {
-        writeFile("a", HEADER + "\n" + LINES.get(0) + "\n");
-
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThatThrownBy(this::importAndRender));
     }
 
     @ParameterizedTest
@@ -558,28 +535,11 @@ class ExportRoundTripTest {
         writeFile(
                 "a", "{'json_formats':" + ValueJson.MAPPER.writeValueAsString(jsonFormats) + "," + HEADER.substring(1));
 
-        new ExportFiles(List.of(directory), createJsonGraph(Widened.class, Widened.class)).close();
-        assertThatThrownBy(() -> new ExportFiles(List.of(directory), createJsonGraph(DayFirst.class, MonthFirst.class)))
+        openDirectory(createJsonGraph(Widened.class, Widened.class)).close();
+        assertThatThrownBy(() -> openDirectory(createJsonGraph(DayFirst.class, MonthFirst.class)))
                 .hasMessageContainingAll("'op/days'", "field='day'", "dd/MM/yyyy");
-        assertThatThrownBy(() -> new ExportFiles(List.of(directory), createJsonGraph(MonthFirst.class, DayFirst.class)))
+        assertThatThrownBy(() -> openDirectory(createJsonGraph(MonthFirst.class, DayFirst.class)))
                 .hasMessageContaining("'op/days/map_key'");
-    }
-
-    @Test
-    void refusesOutputOfExportThatIsInterruptedAroundLineEnd() throws IOException {
-        var written = new ByteArrayOutputStream();
-        var output = new PartialLineOutput(written);
-        for (String line : List.of(HEADER, LINES.get(0), LINES.get(1))) {
-            for (String part : List.of(line.replace('\'', '"'), "\n")) {
-                output.write(part.getBytes(UTF_8));
-                writeFile("a", written.toString(UTF_8));
-                assertThatThrownBy(this::importAndRender).isInstanceOf(StartupException.class);
-            }
-        }
-        output.finishOutput();
-        writeFile("a", written.toString(UTF_8));
-
-        assertThat(importAndRender()).containsExactlyInAnyOrderElementsOf(LINES.subList(0, 2));
     }
 
     @Test
@@ -590,7 +550,7 @@ class ExportRoundTripTest {
                         "'offset':7",
                         "'offset':7,'watermark':" + Timer.END_OF_INPUT_MILLIS + ",'final_watermark':499"));
 
-        try (var source = new ExportFiles(List.of(directory), graph)) {
+        try (var source = openDirectory(graph)) {
             assertThat(source.getPositions().get(0).finalWatermark()).isEqualTo(499);
         }
     }
@@ -640,8 +600,8 @@ class ExportRoundTripTest {
                     "a",
                     "{'key_formats':" + ValueJson.MAPPER.writeValueAsString(keyFormats) + "," + HEADER.substring(1));
 
-            new ExportFiles(List.of(directory), exported).close();
-            assertThatThrownBy(() -> new ExportFiles(List.of(directory), createWindowGraph(change.get(1))))
+            openDirectory(exported).close();
+            assertThatThrownBy(() -> openDirectory(createWindowGraph(change.get(1))))
                     .hasMessageContainingAll("'counts/", "have changed incompatibly");
         }
     }

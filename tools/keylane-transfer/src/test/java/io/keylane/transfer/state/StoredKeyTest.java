@@ -30,6 +30,7 @@ import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -245,7 +246,8 @@ class StoredKeyTest {
                 List.of(new StateFormat(0, schema, true, null, json, json, json)),
                 new long[1],
                 EventTimeState.INITIAL,
-                isExported);
+                isExported,
+                new BitSet());
         byte[] bytes = ("{\"operator\":\"card\",\"processing_timer\":1,\"key\":" + keyJson + "}").getBytes(UTF_8);
         var line = new JsonLine(bytes, bytes.length);
         line.readNextLine();

@@ -1,0 +1,125 @@
+package io.keylane.transfer.state;
+
+import static io.keylane.transfer.state.TestExports.createCatalog;
+import static io.keylane.transfer.state.TestExports.createCheckpoint;
+import static io.keylane.transfer.state.TestExports.createJob;
+import static io.keylane.transfer.state.TestExports.openExport;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.keylane.api.JobGraph;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.api.state.ValueState;
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.JobWatermarks;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.transfer.load.ExportFiles;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EntryCountTest {
+    private final JobGraph graph = createJob(ValueState.declare("text", Serializers.STRING));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesExportThatIsTruncatedAtAnyLineEnd() throws IOException {
+        List<String> lines = exportEntries(() -> 3, "text");
+
+        for (int lineCount = 1; lineCount < lines.size(); lineCount++) {
+            List<String> truncated = lines.subList(0, lineCount);
+            assertThatThrownBy(() -> importLines(truncated))
+                    .hasMessageContainingAll("has " + (lineCount - 1) + " entries", "entry_count=3");
+        }
+        assertThat(importLines(lines)).isEqualTo("3 entries");
+    }
+
+    @Test
+    void acceptsFilteredExportWithoutCount() throws IOException {
+        List<String> lines = exportEntries(() -> 3, "text");
+
+        assertThat(importLines(List.of(lines.get(0).replace("\"entry_count\":3,", ""), lines.get(2))))
+                .isEqualTo("1 entries");
+    }
+
+    @Test
+    void countsAddedAndRemovedEntriesButNoHeaderOrBlankLine() throws IOException {
+        List<String> lines = exportEntries(() -> 1, "text");
+        String header = lines.get(0);
+
+        assertThat(importLines(List.of(header, lines.get(1), lines.get(1)))).isEqualTo("2 entries");
+        assertThat(importLines(List.of(header, "{'is_removed':true}"))).contains("1 of removed states");
+        assertThatThrownBy(() -> importLines(List.of(header, "", header))).hasMessageContaining("has 0 entries");
+    }
+
+    @Test
+    void includesEntriesOfInterruptedImport() throws IOException {
+        List<String> lines = exportEntries(() -> 8, "x".repeat(3 << 20));
+        String progress;
+        try (ExportFiles source = openLines(lines.subList(0, 8), "")) {
+            progress = source.readBatch().progress();
+        }
+
+        try (ExportFiles source = openLines(lines.subList(0, 8), progress)) {
+            assertThatThrownBy(source::readBatch).hasMessageContainingAll("has 7 entries", "entry_count=8");
+        }
+        try (ExportFiles source = openLines(lines, progress)) {
+            assertThat(source.readBatch().inputBytes()).isLessThan(7 << 20);
+            assertThat(source.readBatch()).isNull();
+        }
+    }
+
+    @Test
+    void failsExportWhoseScansDiffer() {
+        assertThatThrownBy(() -> exportEntries(new AtomicInteger()::incrementAndGet, "text"))
+                .hasMessageContaining("found 1 and 2 entries");
+    }
+
+    /** Each scan of the only shard finds as many entries as {@code entryCount} returns. */
+    private List<String> exportEntries(IntSupplier entryCount, String text) throws IOException {
+        byte[] value = Serializers.STRING.toBytes(text);
+        CheckpointScanner.PageSource shard = (range, callback) -> {
+            var page = new ByteWriter();
+            for (long number = range.toKey().length == 0 ? entryCount.getAsInt() : 0; number > 0; number--) {
+                var key = new ByteWriter();
+                StorageKeys.writeStatePrefix(key, 1, Serializers.LONG.toBytes(number));
+                Entries.writeKey(page, key.getArray(), 0, key.getSize());
+                Entries.writeCell(page, value, 0, value.length, State.NO_EXPIRY);
+            }
+            callback.handlePage(page.toByteArray(), true);
+        };
+        var checkpoint = createCheckpoint(
+                createCatalog(graph), new JobWatermarks(List.of(), new long[1], EventTimeState.INITIAL));
+        var output = new StringWriter();
+        try (JsonGenerator generator = ValueJson.MAPPER.createGenerator(output)) {
+            new StateQuery(new CheckpointScanner(checkpoint, shard, Duration.ZERO), graph, generator)
+                    .writeAllEntries(pin -> List.of());
+        }
+        return output.toString().lines().toList();
+    }
+
+    private ExportFiles openLines(List<String> lines, String progress) throws IOException {
+        ExportFiles source = openExport(directory, String.join("\n", lines) + "\n", graph, ImportOptions.DEFAULT);
+        assertThat(source.seekProgress(progress, 1)).isTrue();
+        return source;
+    }
+
+    private String importLines(List<String> lines) throws IOException {
+        try (ExportFiles source = openLines(lines, "")) {
+            source.readBatch();
+            return source.describeCounts();
+        }
+    }
+}
