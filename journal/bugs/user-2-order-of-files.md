@@ -30,4 +30,15 @@ would cost one delay per file. The previews are now queued like other batches.
 **Files that appear later** still stop the job, with their name. Ignoring them would lose input silently. Appending them needs partition numbers that
 do not depend on the set of files, which stored checkpoints lack, and is impossible once the end of the input has fired all timers.
 
+**Runs** with `keylane run`, once each: 720,000 payments of 100 cards in `day-1` to `day-12`, a running sum per card, and windows.
+
+| Run | Wrong sums | Records in closed windows |
+|---|---|---|
+| 0.3.0 on 3 tasks, until a kill after 107,254 results | 107,252 | 0 |
+| Its checkpoint, continued by this release | 336,320, from the stored state; each payment has one result | 720,000 |
+| This release on 4 tasks, until a kill after 106,606 results | 0 | 100,000 |
+| Continued on 2 tasks, stopped, and finished on 3 | 0 of 720,000 | 720,000 |
+
+The cost of one reader in throughput was not measured.
+
 **Tests.** `SequentialSourceTest`; `JsonLinesSourceTest.readsFilesInOrderOfNamesWithNumbersByValue`, `continuesEachFileAtItsStoredOffset` and `previewsEachLaterFileUpToItsFirstEventTime`.
