@@ -73,7 +73,7 @@ open transaction or unreachable partition during 5.5 minutes, against the promis
 **Cost.** From an addition until the job has read 5.5 minutes beyond it, the source has the throughput of one task. A faster input lags, and the headline rate would lag by tens of minutes or more; that is an estimate.
 One run on four cores that other tests also used, with one broker, two workers of one task and default heaps: a backlog of 2 million records of 50 bytes in 1,000 partitions was read at 36,000 records/s
 with the merge, and at 243,000 without. At 5,000 records/s, an addition from 900 to 1,000 partitions caused no lag, failure or reversed key, and the partitions were spread again 5.5 minutes later.
-A new attempt in that time starts the 5.5 minutes again, and load is not rebalanced. An open transaction or an unreachable partition stops the whole source. There are two handovers instead of one.
+Until [load-2](load-2-merge-diagnosis.md), a new attempt in that time started the 5.5 minutes again. Load is not rebalanced. An open transaction or an unreachable partition stops the whole source. There are two handovers instead of one.
 At all times, each worker's fetches wait for one small request to each broker; that latency is not measured. `Source.setAlignment` and `ReaderAlignment` have changed.
 
 **Expected failure.** In `RecordMergerTest`, `keepsOrderOfMovedKeyWithoutUsableTimestamps` shows reversed and equal timestamps, `keepsOrderOfSendingWhenRetryReachesFormerPartitionLate` the retry, and

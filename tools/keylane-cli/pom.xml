@@ -22,6 +22,10 @@
       <artifactId>keylane-transfer</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-kafka</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
@@ -21,6 +22,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     @Override
     public List<PartitionOffset> discoverPartitions() {
         return source.discoverPartitions();
+    }
+
+    @Override
+    public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
+        return source.discoverBoundaries(identity, partitionCount);
     }
 
     @Override

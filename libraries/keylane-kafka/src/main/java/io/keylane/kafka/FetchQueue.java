@@ -2,7 +2,6 @@ package io.keylane.kafka;
 
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
-import io.keylane.api.connector.SourceOutput;
 import io.keylane.kafka.client.EndOffsetRequest;
 import io.keylane.kafka.client.FetchTarget;
 import io.keylane.kafka.client.FetchedRecords;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * #CAPACITY_BYTES}, or its part of the heap, only partitions without queued records are fetched, with a share of that size each: the others may be
  * waiting for them. A merging reader empties the queue at each poll and sets the size of each fetch, so nothing is fetched for it beyond the capacity.
  *
- * <p>With an alignment, records that may be newer than a partition which the attempt does not read are never released.
+ * <p>Records that may be newer than a partition which the attempt does not read are never released. Before a boundary, the reader
+ * stops at its offsets instead.
  */
 final class FetchQueue implements FetchTarget {
     private static final int CAPACITY_BYTES = 8 << 20;
@@ -34,7 +34,7 @@ final class FetchQueue implements FetchTarget {
     private static final AtomicInteger OPEN_COUNT = new AtomicInteger();
 
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
-    private final @Nullable ReaderAlignment alignment;
+    private final ReaderAlignment alignment;
     private final @Nullable RecordSpool spool;
     private final int readPartitionCount;
     private final boolean isMerged;
@@ -43,22 +43,21 @@ final class FetchQueue implements FetchTarget {
     private boolean hasUnflushedRecords;
     private boolean isClosed;
     private volatile int partitionCount;
-    private int reportedPartitionCount;
     private volatile @Nullable RuntimeException failure;
 
-    FetchQueue(List<PartitionOffset> partitions, @Nullable ReaderAlignment alignment, Runnable wakeReader) {
+    FetchQueue(List<PartitionOffset> partitions, ReaderAlignment alignment, Runnable wakeReader) {
         this(partitions, alignment, null, wakeReader);
     }
 
     FetchQueue(
             List<PartitionOffset> partitions,
-            @Nullable ReaderAlignment alignment,
+            ReaderAlignment alignment,
             @Nullable RecordSpool spool,
             Runnable wakeReader) {
         this.spool = spool;
         partitions.forEach(start -> queuesByPartition.put(start.partition(), new PartitionQueue(start)));
         this.alignment = alignment;
-        List<Integer> counts = alignment == null ? List.of(Integer.MAX_VALUE) : alignment.getPartitionCounts();
+        List<Integer> counts = alignment.getPartitionCounts();
         readPartitionCount = counts.get(counts.size() - 1);
         isMerged = counts.size() > 1;
         this.wakeReader = wakeReader;
@@ -69,7 +68,7 @@ final class FetchQueue implements FetchTarget {
     public void observePartitionCount(int observedCount) {
         if (observedCount > partitionCount) {
             partitionCount = observedCount;
-            if (alignment != null && observedCount > readPartitionCount) {
+            if (observedCount > readPartitionCount) {
                 alignment.reportAddedPartitions();
             }
             wakeReader.run();
@@ -82,6 +81,9 @@ final class FetchQueue implements FetchTarget {
         boolean hasRoom = queuedBytes.get() < capacityBytes;
         if (isMerged) {
             return hasRoom ? getQueue(partition).getFetchLimitBytes() : 0;
+        }
+        if (getQueue(partition).isAtOffsetLimit) {
+            return 0;
         }
         if (hasRoom && capacityBytes == CAPACITY_BYTES) {
             return Integer.MAX_VALUE;
@@ -105,7 +107,8 @@ final class FetchQueue implements FetchTarget {
     @Override
     public void releaseRecords(FetchedRecords records, int checkedCount) {
         observePartitionCount(checkedCount);
-        if (checkedCount <= readPartitionCount) {
+        if (checkedCount <= readPartitionCount
+                || alignment.getOffsetLimit(records.getPartition().partition()) < Long.MAX_VALUE) {
             records.markReleased();
             hasUnflushedRecords = true;
         }
@@ -145,7 +148,7 @@ final class FetchQueue implements FetchTarget {
         return queuedBytes.get() == 0;
     }
 
-    /** Returns the number of partitions that the attempt reads, or {@link Integer#MAX_VALUE} without an alignment. */
+    /** Returns the number of partitions that the attempt reads. */
     int getReadPartitionCount() {
         return readPartitionCount;
     }
@@ -159,16 +162,7 @@ final class FetchQueue implements FetchTarget {
     LongSupplier requestEndOffset(Fetcher fetcher, int partition) {
         var request = new EndOffsetRequest(this, partition);
         fetcher.requestEndOffset(request);
-        return () -> request.getEndOffset(alignment == null ? reportedPartitionCount : readPartitionCount);
-    }
-
-    /** Passes a higher partition count to {@code output}, if records may be newer than an unread partition. It covers all polled records. */
-    void reportPartitionCount(SourceOutput<?> output) {
-        int count = partitionCount;
-        if (alignment == null && count > reportedPartitionCount) {
-            reportedPartitionCount = count;
-            output.reportPartitionCount(count);
-        }
+        return () -> request.getEndOffset(readPartitionCount);
     }
 
     @Nullable

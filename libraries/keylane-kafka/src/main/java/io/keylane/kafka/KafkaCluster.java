@@ -1,7 +1,12 @@
 package io.keylane.kafka;
 
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Properties;
 
 /** The connection settings that the sources and sinks of one Kafka cluster share. Building one does no I/O. */
 public final class KafkaCluster {
@@ -47,6 +52,20 @@ public final class KafkaCluster {
 
         public Builder setProperties(Map<String, String> newProperties) {
             properties.putAll(newProperties);
+            return this;
+        }
+
+        /** Sets the properties of a UTF-8 file. Use it for credentials. */
+        public Builder loadProperties(Path file) {
+            Properties loaded = new Properties();
+            try {
+                loaded.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+            } catch (IOException exception) {
+                throw new IllegalArgumentException(
+                        "Cannot read the Kafka properties file=%s as UTF-8 text: %s".formatted(file, exception),
+                        exception);
+            }
+            loaded.stringPropertyNames().forEach(name -> setProperty(name, loaded.getProperty(name)));
             return this;
         }
 

@@ -41,14 +41,11 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     private final ArrayDeque<RecordCursor> idleCursors = new ArrayDeque<>();
     private long polledBytes;
 
-    KafkaReader(
-            Fetcher.Topic topic,
-            List<PartitionOffset> partitions,
-            @Nullable ReaderAlignment alignment,
-            Runnable wakeUp) {
+    KafkaReader(Fetcher.Topic topic, List<PartitionOffset> partitions, ReaderAlignment alignment, Runnable wakeUp) {
         queue = new FetchQueue(partitions, alignment, wakeUp);
         for (PartitionOffset start : partitions) {
-            var reader = new PartitionReader(queue.getQueue(start.partition()), start.generation());
+            var reader = new PartitionReader(
+                    queue.getQueue(start.partition()), start, alignment.getOffsetLimit(start.partition()));
             readersByPartition.put(start.partition(), reader);
             readOrder.add(reader);
         }
@@ -58,7 +55,6 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     @Override
     public int pollRecords(SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
         RuntimeException failure = queue.findFailure();
-        queue.reportPartitionCount(output);
         int recordCount = 0;
         polledBytes = 0;
         for (int unproductiveCount = 0;
@@ -69,7 +65,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             if (reader.response == null && queue.isEmpty()) {
                 break;
             }
-            Response response = reader.openResponse(output);
+            Response response = reader.openResponse();
             recordCount += response == null ? 0 : reader.emitRecords(response, output, maxRecordCount - recordCount);
             unproductiveCount = response != null && reader.response == null ? 0 : unproductiveCount + 1;
             if (recordCount < maxRecordCount && polledBytes < MAX_POLL_BYTES) {
@@ -122,6 +118,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
     private final class PartitionReader {
         final PartitionQueue partitionQueue;
+        final long offsetLimit;
 
         /** One more than the leader epoch of the batch before the next offset, or 0. */
         int generation;
@@ -129,16 +126,21 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         @Nullable
         Response response;
 
-        PartitionReader(PartitionQueue partitionQueue, int generation) {
+        PartitionReader(PartitionQueue partitionQueue, PartitionOffset start, long offsetLimit) {
             this.partitionQueue = partitionQueue;
-            this.generation = generation;
+            this.offsetLimit = offsetLimit;
+            generation = start.generation();
+            partitionQueue.isAtOffsetLimit = start.offset() >= offsetLimit;
         }
 
         @Nullable
-        Response openResponse(SourceOutput<?> output) {
+        Response openResponse() {
             FetchedRecords records = response == null ? queue.pollRecords(partitionQueue, fetcher::wakeUp) : null;
+            // Responses beyond the limit must not occupy the capacity of the other partitions.
+            while (records != null && partitionQueue.isAtOffsetLimit) {
+                records = queue.pollRecords(partitionQueue, fetcher::wakeUp);
+            }
             if (records != null) {
-                queue.reportPartitionCount(output);
                 response = new Response(records, idleCursors.isEmpty() ? new RecordCursor() : idleCursors.pop());
                 response.cursor.openRecords(records);
             }
@@ -151,7 +153,13 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             for (; recordCount < maxRecordCount && polledBytes < MAX_POLL_BYTES; recordCount++) {
                 ConsumerRecord<byte[], byte[]> record = open.cursor.readRecord();
                 if (record == null) {
-                    closeResponse(open, output);
+                    closeResponse(output, open.records.getNextOffset(), open.records.getLastLeaderEpoch());
+                    idleCursors.push(open.cursor);
+                    break;
+                } else if (record.offset() >= offsetLimit) {
+                    closeResponse(output, record.offset(), record.leaderEpoch().orElse(-1));
+                    open.cursor.close();
+                    partitionQueue.isAtOffsetLimit = true;
                     break;
                 }
                 polledBytes += RecordCursor.estimateBytes(record);
@@ -164,10 +172,9 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             return recordCount;
         }
 
-        private void closeResponse(Response open, SourceOutput<?> output) {
-            generation = open.records.getLastLeaderEpoch() + 1;
-            output.advanceOffset(partitionQueue.partition, open.records.getNextOffset());
-            idleCursors.push(open.cursor);
+        private void closeResponse(SourceOutput<?> output, long nextOffset, int leaderEpoch) {
+            generation = leaderEpoch + 1;
+            output.advanceOffset(partitionQueue.partition, nextOffset);
             response = null;
         }
     }

@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
@@ -14,6 +15,8 @@ import io.keylane.kafka.client.GroupOffsets;
 import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.RetryLoop;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +29,12 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the committed records of one topic. Offsets are stored in checkpoints. A consumer group gets a copy. */
 public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
     private static final long COMMIT_TIMEOUT_MILLIS = 5000;
 
     /** The default {@code metadata.max.age.ms} of Kafka's producers. */
@@ -41,14 +47,21 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     private final String topic;
     private final OffsetQuery.Target start;
     private final @Nullable String groupId;
+    private final @Nullable List<Integer> formerPartitionCounts;
     private @Nullable GroupOffsets group;
     private volatile @Nullable ReaderAlignment alignment;
+
+    /** Only these replace a merge, because a wrapper may not forward {@link #discoverBoundaries}. */
+    private volatile List<PartitionBoundary> reportedBoundaries = List.of();
+
+    private volatile String boundaryFailure = "";
 
     private KafkaSource(Builder builder) {
         properties = builder.cluster.getProperties();
         topic = builder.topic;
         start = builder.start;
         groupId = builder.groupId;
+        formerPartitionCounts = builder.formerPartitionCounts;
     }
 
     public static Builder builder(KafkaCluster cluster, String topic) {
@@ -61,25 +74,33 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     }
 
     @Override
-    public KeyMovement discoverKeyMovement() {
-        List<PartitionOffset> starts = discoverPartitions();
+    public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
+        var identifiedTopic = new Fetcher.Topic(properties, topic, identity);
         try {
-            boolean mayHaveMovedKeys = getClients()
+            reportedBoundaries = getClients()
                     .runRequests(
-                            "read topic '%s'".formatted(topic),
-                            // An import may set any retained offset, whatever the start setting.
-                            retries -> KeyPlacement.mayHaveMovedKeys(retries, topic, starts)
-                                    || (!start.equals(OffsetQuery.Target.LOG_START)
-                                            && KeyPlacement.mayHaveMovedKeys(
-                                                    retries,
-                                                    topic,
-                                                    listOffsets(retries, OffsetQuery.Target.LOG_START))));
-            return mayHaveMovedKeys ? KeyMovement.POSSIBLY_MOVED : KeyMovement.ON_ADDITION;
+                            "read the boundaries of topic '%s'".formatted(topic),
+                            retries -> new BoundaryLog(retries, identifiedTopic).awaitBoundaries(partitionCount));
         } catch (ConnectorException exception) {
-            // A quota or a damaged batch must not keep a worker from starting: an existing job does not need these
-            // records.
-            return KeyMovement.POSSIBLY_MOVED;
+            boundaryFailure = String.valueOf(exception.getMessage());
+            throw exception;
         }
+        boundaryFailure = "";
+        return reportedBoundaries;
+    }
+
+    @Override
+    public KeyMovement discoverKeyMovement() {
+        String evidence = findUnplannedAddition();
+        if (evidence == null) {
+            return KeyMovement.ON_ADDITION;
+        }
+        LOGGER.warn(
+                "A new job would merge topic '{}' in one task, because partitions may have been added: {}."
+                        + " If none were, declare that with setFormerPartitionCounts()",
+                topic,
+                evidence);
+        return KeyMovement.POSSIBLY_MOVED;
     }
 
     @Override
@@ -89,7 +110,8 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public String describeOutage() {
-        return getClients().monitor.describeOutage();
+        String outage = getClients().monitor.describeOutage();
+        return outage.isEmpty() ? boundaryFailure : outage;
     }
 
     @Override
@@ -117,6 +139,31 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     /** Returns a source of the results of {@code decoder}. */
     public <T> Source<T> decodeRecords(KafkaDecoder<T> decoder) {
         return new DecodingSource<>(this, record -> decoder.decodeRecord(DecodingSource.copyRecord(record)));
+    }
+
+    /** Returns why the input of a new job may include an addition without a boundary, or null. */
+    private @Nullable String findUnplannedAddition() {
+        List<PartitionOffset> starts = discoverPartitions();
+        if (formerPartitionCounts != null) {
+            if (formerPartitionCounts.stream().anyMatch(count -> count >= starts.size())) {
+                throw new ConnectorException("formerPartitionCounts=%s must be below partitionCount=%d of topic '%s'"
+                        .formatted(formerPartitionCounts, starts.size(), topic));
+            }
+            List<Integer> unplannedCounts = new ArrayList<>(formerPartitionCounts);
+            unplannedCounts.removeAll(reportedBoundaries.stream()
+                    .map(PartitionBoundary::getFormerPartitionCount)
+                    .toList());
+            return unplannedCounts.isEmpty()
+                    ? null
+                    : "the declared counts %s have no boundary".formatted(unplannedCounts);
+        }
+        try {
+            return new AdditionDetector(getClients(), topic, starts.size(), reportedBoundaries)
+                    .findEvidence(starts.stream().map(PartitionOffset::offset).toList());
+        } catch (ConnectorException exception) {
+            // A quota or a damaged batch must not keep a worker from starting: an existing job needs no sample.
+            return "the sample has failed (%s)".formatted(exception.getMessage());
+        }
     }
 
     private SharedClients getClients() {
@@ -156,7 +203,13 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                 new Fetcher.Topic(properties, topic, partitions.get(0).identity());
         partitions.forEach(offset -> identifiedTopic.checkId(offset.identity()));
         ReaderAlignment current = alignment;
-        return current == null || current.getPartitionCounts().size() == 1
+        if (current == null) {
+            throw new ConnectorException(
+                    ("The source of topic '%s' has no alignment, so added partitions would reorder its keys. A source that wraps it"
+                                    + " must forward discoverKeyMovement, discoverBoundaries and setAlignment")
+                            .formatted(topic));
+        }
+        return current.getPartitionCounts().size() == 1
                 ? new KafkaReader(identifiedTopic, List.copyOf(partitions), current, wakeUp)
                 : new MergingReader(
                         identifiedTopic,
@@ -179,6 +232,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         private final String topic;
         private OffsetQuery.Target start = OffsetQuery.Target.LOG_START;
         private @Nullable String groupId;
+        private @Nullable List<Integer> formerPartitionCounts;
 
         private Builder(KafkaCluster cluster, String topic) {
             this.cluster = cluster;
@@ -214,6 +268,19 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                 throw new IllegalArgumentException("groupId must not be empty");
             }
             groupId = newGroupId;
+            return this;
+        }
+
+        /**
+         * Declares the lower partition counts with which any input of a new job was or will be written; no argument declares that there
+         * are none. The job begins with a merge unless each ended in a planned addition. Without this call, a sample of keys decides.
+         */
+        public Builder setFormerPartitionCounts(int... counts) {
+            if (Arrays.stream(counts).anyMatch(count -> count < 1)) {
+                throw new IllegalArgumentException(
+                        "formerPartitionCounts=%s must be positive".formatted(Arrays.toString(counts)));
+            }
+            formerPartitionCounts = Arrays.stream(counts).boxed().toList();
             return this;
         }
 

@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.SourceOutput;
@@ -10,6 +11,7 @@ import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordCursor;
 import io.keylane.kafka.client.RecordSpool;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all partitions of a topic through a {@link RecordMerger}, after an addition. The alignment ends at the end offsets that the topic
- * has once all producers have had time to learn the partition count.
+ * has once all producers have had time to learn the partition count. Later attempts keep that time and those offsets.
  *
  * <p>The partitions that lag share {@code bufferBytes} for their responses. Beyond that size, the least recently used ones are evicted,
  * and the same size again holds the first records of those. Twice that size holds records that exceed their window.
@@ -47,6 +49,9 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     /** Samples after the final one and its two successors order no moved key, so a lagging reader keeps only this many. */
     private static final int MAX_LATE_SAMPLE_COUNT = 64;
 
+    /** About two seconds of a merge. A new attempt would first scan a larger backlog again. */
+    private static final long MIN_BACKLOG_RECORD_COUNT = 50_000;
+
     private record Sample(long startMillis, long endEpochMillis, long[] endOffsets) {}
 
     private final Fetcher.Topic topic;
@@ -58,6 +63,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     private final RecordSpool spool;
     private final BacklogSpooler spooler;
     private final List<PartitionInput> inputs;
+
+    /** The monotonic time before which the partitions were added. */
+    private final long additionMillis;
+
     private final long switchEndMillis;
     private final Queue<Sample> newSamples = new ConcurrentLinkedQueue<>();
     private final AtomicInteger sampleCount = new AtomicInteger();
@@ -66,6 +75,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     private int dividedReaderCount = 1;
     private boolean isClosed;
     private long finalSampleIndex = Long.MAX_VALUE;
+    private List<Long> finalOffsets = List.of();
     private long lastSampleIndex;
     private long useCount;
 
@@ -125,7 +135,17 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 temporaryDirectory);
         spooler = new BacklogSpooler(
                 topic, inputs.size(), spool, partition -> inputs.get(partition).outputOffset, alignment, wakeUp);
-        switchEndMillis = BrokerClient.getMonotonicMillis() + switchTimeoutMillis;
+        MergeProgress progress = alignment.getMergeProgress();
+        additionMillis = BrokerClient.getMonotonicMillis() - progress.elapsedMillis();
+        switchEndMillis = additionMillis + switchTimeoutMillis;
+        if (!progress.endOffsets().isEmpty()) {
+            // No later record precedes one of the final sample in another partition, so that sample is also its own
+            // successor.
+            long[] endOffsets =
+                    progress.endOffsets().stream().mapToLong(Long::longValue).toArray();
+            queueSample(switchEndMillis, endOffsets);
+            queueSample(switchEndMillis, endOffsets);
+        }
         updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
         fetcher.startSampling(queue, partitions.size(), this);
@@ -139,8 +159,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
 
     @Override
     public void addSample(long startMillis, long[] endOffsets) {
-        sampleCount.incrementAndGet();
-        newSamples.add(new Sample(startMillis, System.currentTimeMillis(), endOffsets));
+        queueSample(startMillis, endOffsets);
         wakeUp.run();
     }
 
@@ -333,8 +352,30 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         return hasResumedFetch;
     }
 
+    /** The merger takes only records that a sample covers, so it stops at the next boundary. */
+    private void queueSample(long startMillis, long[] endOffsets) {
+        long[] limitedOffsets = new long[endOffsets.length];
+        Arrays.setAll(
+                limitedOffsets, partition -> Math.min(endOffsets[partition], alignment.getOffsetLimit(partition)));
+        sampleCount.incrementAndGet();
+        newSamples.add(new Sample(startMillis, System.currentTimeMillis(), limitedOffsets));
+    }
+
+    private void reportProgress(Sample sample) {
+        if (finalOffsets.isEmpty() && sample.startMillis >= switchEndMillis) {
+            finalOffsets = Arrays.stream(sample.endOffsets).boxed().toList();
+        }
+        long backlogRecordCount = inputs.stream()
+                .mapToLong(input -> Math.max(0, sample.endOffsets[input.partition] - input.outputOffset))
+                .sum();
+        alignment.reportMergeProgress(
+                new MergeProgress(Math.min(sample.startMillis, switchEndMillis) - additionMillis, finalOffsets),
+                backlogRecordCount >= MIN_BACKLOG_RECORD_COUNT);
+    }
+
     private void takeSamples() {
         for (Sample sample = newSamples.poll(); sample != null; sample = newSamples.poll()) {
+            reportProgress(sample);
             if (lastSampleIndex - 2 >= finalSampleIndex && merger.countPendingSamples() >= MAX_LATE_SAMPLE_COUNT) {
                 sampleCount.decrementAndGet();
                 continue;
@@ -419,6 +460,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                     closedOffset = buffer.getDecodedOffset();
                     closedGeneration = buffer.getDecodedLeaderEpoch() + 1;
                     merger.advanceOffset(partition, closedOffset);
+                } else if (record.offset() >= alignment.getOffsetLimit(partition)) {
+                    // The offsets just before a boundary may have only markers and aborted records.
+                    closedOffset = record.offset();
+                    closedGeneration = record.leaderEpoch().orElse(-1) + 1;
                 }
                 // After a rewind, the buffer repeats the records of the window.
                 if (record == null

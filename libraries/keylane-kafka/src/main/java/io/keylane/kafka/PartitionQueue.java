@@ -16,6 +16,9 @@ final class PartitionQueue {
     final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
     final AtomicLong responseCount = new AtomicLong();
 
+    /** Whether the reader has reached the next boundary, so that it needs no further record. */
+    volatile boolean isAtOffsetLimit;
+
     /** The size of the next fetch, which only a merging reader sets. */
     private volatile int fetchLimitBytes;
 

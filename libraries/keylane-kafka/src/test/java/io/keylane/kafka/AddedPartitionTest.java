@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import java.nio.file.Files;
@@ -66,8 +67,7 @@ class AddedPartitionTest extends BrokerFixture {
     @Test
     void keepsOrderOfKeysThatMoveBetweenPartitions() throws Exception {
         var alignment = new ManualAlignment(List.of(2, 3));
-        source.setAlignment(alignment);
-        try (TestReader reader = openReader()) {
+        try (TestReader reader = new TestReader(source, source.discoverPartitions(), alignment)) {
             reader.pollUntil(() -> reader.records.size() == roundCount * KEY_COUNT);
 
             assertKeyOrder(reader);
@@ -103,10 +103,37 @@ class AddedPartitionTest extends BrokerFixture {
     }
 
     @Test
+    void continuesTimeAndEndOfMergeInLaterAttempts() throws Exception {
+        var alignment = new ManualAlignment(List.of(2, 3));
+        alignment.progress = new MergeProgress(329_900, List.of());
+        try (var reader = new TestReader(source, source.discoverPartitions(), alignment)) {
+            reader.pollUntil(() -> alignment.isFinished);
+        }
+        MergeProgress firstProgress = alignment.progress;
+        assertThat(firstProgress.endOffsets().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .isEqualTo((long) roundCount * KEY_COUNT);
+
+        // A merge that took a new end would wait for this transaction.
+        try (var producer = broker.openProducer(topic)) {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, 0, "other", "0")).get();
+            alignment.isFinished = false;
+            try (var reader = new TestReader(source, source.discoverPartitions(), alignment)) {
+                reader.pollUntil(() -> alignment.isFinished);
+
+                assertThat(reader.records).hasSize(roundCount * KEY_COUNT);
+                assertKeyOrder(reader);
+                assertThat(alignment.progress).isEqualTo(firstProgress);
+            }
+        }
+    }
+
+    @Test
     void emitsNoRecordThatIsNewerThanUnreadPartition() throws Exception {
         var alignment = new ManualAlignment(List.of(3));
-        source.setAlignment(alignment);
-        try (var reader = new TestReader(source, source.discoverPartitions().subList(1, 2))) {
+        try (var reader = new TestReader(source, source.discoverPartitions().subList(1, 2), alignment)) {
             long offset = broker.produceRecords(List.of(new ProducerRecord<>(topic, 1, "key", "before")));
             reader.readThrough("before");
             broker.setPartitionCount(topic, 4);
@@ -126,8 +153,8 @@ class AddedPartitionTest extends BrokerFixture {
 
     @Test
     void answersRequestWithAcknowledgedRecordsUnlessPartitionWasAdded() throws Exception {
-        source.setAlignment(new ManualAlignment(List.of(3)));
-        try (var reader = new TestReader(source, source.discoverPartitions().subList(1, 2))) {
+        try (var reader =
+                new TestReader(source, source.discoverPartitions().subList(1, 2), new ManualAlignment(List.of(3)))) {
             for (int index = 0; index < 5; index++) {
                 long offset = broker.produceRecords(List.of(new ProducerRecord<>(topic, 1, "key", "value")));
                 assertThat(TestReader.awaitAnswer(reader.requestEndOffset(1))).isEqualTo(offset + 1);
@@ -320,8 +347,8 @@ class AddedPartitionTest extends BrokerFixture {
             records.add(new ProducerRecord<>(topic, 40, START_MILLIS + 1000, "key-" + index, "2"));
         }
         broker.produceRecords(records);
-        source.setAlignment(new ManualAlignment(List.of(32, 64)));
-        try (TestReader reader = openReader()) {
+        try (TestReader reader =
+                new TestReader(source, source.discoverPartitions(), new ManualAlignment(List.of(32, 64)))) {
             reader.pollUntil(() -> reader.records.size() == records.size());
 
             assertKeyOrder(reader);
@@ -396,8 +423,7 @@ class AddedPartitionTest extends BrokerFixture {
             checkpoint = new ArrayList<>(source.discoverPartitions());
             checkpoint.set(0, reader.getCheckpoint().get(0));
         }
-        source.setAlignment(new ManualAlignment(List.of(2, 32)));
-        try (var reader = new TestReader(source, checkpoint)) {
+        try (var reader = new TestReader(source, checkpoint, new ManualAlignment(List.of(2, 32)))) {
             assertThatExceptionOfType(AssertionError.class)
                     .isThrownBy(() -> assertThatCode(() -> reader.pollUntil(() -> !reader.records.isEmpty()))
                             .doesNotThrowAnyException())
@@ -554,8 +580,8 @@ class AddedPartitionTest extends BrokerFixture {
                                 .build(),
                         topic)
                 .build();
-        source.setAlignment(new ManualAlignment(List.of(2, 128)));
-        try (TestReader reader = openReader()) {
+        try (TestReader reader =
+                new TestReader(source, source.discoverPartitions(), new ManualAlignment(List.of(2, 128)))) {
             reader.pollUntil(() -> reader.records.size() == 800);
 
             assertThat(reader.records).map(record -> record.offset()).isSorted().doesNotHaveDuplicates();
@@ -598,6 +624,8 @@ class AddedPartitionTest extends BrokerFixture {
         final List<Integer> partitionCounts;
         volatile boolean hasAddedPartitions;
         boolean isFinished;
+        List<Long> offsetLimits = List.of();
+        MergeProgress progress = MergeProgress.INITIAL;
 
         ManualAlignment(List<Integer> partitionCounts) {
             this.partitionCounts = partitionCounts;
@@ -611,6 +639,21 @@ class AddedPartitionTest extends BrokerFixture {
         @Override
         public void reportAddedPartitions() {
             hasAddedPartitions = true;
+        }
+
+        @Override
+        public long getOffsetLimit(int partition) {
+            return offsetLimits.isEmpty() ? Long.MAX_VALUE : offsetLimits.get(partition);
+        }
+
+        @Override
+        public MergeProgress getMergeProgress() {
+            return progress;
+        }
+
+        @Override
+        public void reportMergeProgress(MergeProgress newProgress, boolean hasBacklog) {
+            progress = newProgress;
         }
 
         @Override

@@ -100,8 +100,7 @@ class FaultyBrokerTest {
             kafka.setPaused(FAULTY_BROKER_ID, true);
             var alignment = new AddedPartitionTest.ManualAlignment(List.of(1));
             KafkaSource source = createUnconnectedSource(topic);
-            source.setAlignment(alignment);
-            try (var reader = new TestReader(source, starts)) {
+            try (var reader = new TestReader(source, starts, alignment)) {
                 reader.awaitEndOffset(1);
                 Thread.sleep(500);
                 assertThat(reader.readAvailableRecords()).isEmpty();

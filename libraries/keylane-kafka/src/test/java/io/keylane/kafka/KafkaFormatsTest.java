@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
@@ -205,6 +206,7 @@ class KafkaFormatsTest extends BrokerFixture {
             public void endPartition(int partition) {}
         };
         Semaphore wakeUps = new Semaphore(0);
+        typedSource.setAlignment(ReaderAlignment.UNORDERED);
         try (SourceReader<T> reader = typedSource.openReader(typedSource.discoverPartitions(), wakeUps::release)) {
             while (records.size() < recordCount) {
                 if (reader.pollRecords(output, 1) == 0) {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -283,8 +282,7 @@ class KafkaSourceTest extends BrokerFixture {
     void endsPollWhenOutputIsFull() throws Exception {
         produceTransaction(true, "a", "b", "c");
         List<PartitionOffset> starts = source.discoverPartitions();
-        try (var reader = new TestReader(
-                starts, wakeUp -> source.decodeRecords(record -> record).openReader(starts, wakeUp))) {
+        try (var reader = new TestReader(source.decodeRecords(record -> record), starts)) {
             assertThat(reader.findLargestPollOfFullOutput(3)).isEqualTo(1);
         }
     }
@@ -336,21 +334,12 @@ class KafkaSourceTest extends BrokerFixture {
     }
 
     @Test
-    void reportsAddedPartitionBeforeLaterRecords() throws Exception {
-        produceTransaction(true, "a");
-        try (TestReader reader = openReader();
-                var producer = broker.openProducer("other");
-                AdminSession session = broker.openAdmin()) {
-            reader.readThrough("a");
-            session.sendRequest(admin -> admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2)))
-                    .all());
-            producer.beginTransaction();
-            producer.send(new ProducerRecord<>(topic, 1, null, "unread")).get();
-            producer.send(new ProducerRecord<>(topic, 0, null, "b")).get();
-            producer.commitTransaction();
-            reader.readThrough("b");
-            assertThat(reader.partitionCountsAtRecords).containsExactly(1, 2);
-        }
+    void refusesReaderOfWrapperThatOmitsAlignment() {
+        List<PartitionOffset> starts = source.discoverPartitions();
+
+        assertThatThrownBy(() -> source.openReader(starts, () -> {}))
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining("must forward discoverKeyMovement");
     }
 
     @Test

@@ -1,11 +1,15 @@
 package io.keylane.kafka;
 
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.ReaderAlignment;
+import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -19,17 +23,25 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     private final Semaphore wakeUps = new Semaphore(0);
     private final SourceReader<ConsumerRecord<byte[], byte[]>> reader;
     final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-    final List<Integer> partitionCountsAtRecords = new ArrayList<>();
+    final Map<Integer, Long> nextOffsets = new TreeMap<>();
     private final String identity;
     long nextOffset;
 
     /** The output is full once {@code records} has this size. */
     int fullRecordCount = Integer.MAX_VALUE;
 
-    private int partitionCount;
+    TestReader(Source<ConsumerRecord<byte[], byte[]>> source, List<PartitionOffset> partitions) {
+        this(source, partitions, ReaderAlignment.UNORDERED);
+    }
 
-    TestReader(KafkaSource source, List<PartitionOffset> partitions) {
-        this(partitions, wakeUp -> source.openReader(partitions, wakeUp));
+    TestReader(
+            Source<ConsumerRecord<byte[], byte[]>> source,
+            List<PartitionOffset> partitions,
+            ReaderAlignment alignment) {
+        this(partitions, wakeUp -> {
+            source.setAlignment(alignment);
+            return source.openReader(partitions, wakeUp);
+        });
     }
 
     TestReader(
@@ -115,13 +127,13 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     @Override
     public void emitRecord(int partition, long offset, ConsumerRecord<byte[], byte[]> record) {
         records.add(record);
-        partitionCountsAtRecords.add(partitionCount);
-        nextOffset = offset + 1;
+        advanceOffset(partition, offset + 1);
     }
 
     @Override
     public void advanceOffset(int partition, long offset) {
         nextOffset = offset;
+        nextOffsets.put(partition, offset);
     }
 
     @Override
@@ -132,11 +144,6 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     @Override
     public void endPartition(int partition) {
         throw new AssertionError("A Kafka partition never ends");
-    }
-
-    @Override
-    public void reportPartitionCount(int count) {
-        partitionCount = count;
     }
 
     @Override

@@ -316,13 +316,13 @@ final class MembershipTest {
         cluster.runUntilState(JobState.RUNNING, 2);
         ScriptedWorker other = cluster.startWorker("worker-1");
         String source = restarted.startPositions.get(0).source();
-        other.alignments = Map.of(source, new ControlMessage.AlignmentReport(false));
+        other.alignments = Map.of(source, new ControlMessage.AlignmentReport(false, null, false));
         cluster.runUntilState(JobState.RUNNING, 3);
         assertThat(other.assignment.partitions()).hasSize(5);
         assertThat(other.assignment.formerPartitionCounts()).isEqualTo(Map.of(source, List.of(4)));
         assertThat(countReaders(other)).isEqualTo(1);
 
-        restarted.alignments = Map.of(source, new ControlMessage.AlignmentReport(true));
+        restarted.alignments = Map.of(source, new ControlMessage.AlignmentReport(true, null, false));
         cluster.runUntilState(JobState.RUNNING, 4);
         assertThat(other.assignment.formerPartitionCounts()).isEmpty();
         assertThat(countReaders(other)).isEqualTo(4);
@@ -360,7 +360,7 @@ final class MembershipTest {
         List<ScriptedWorker> newWorkers = newCluster.startWorkers();
         var grownPositions = ScriptedWorker.createPositions(5, "topic-id", 0);
         for (ScriptedWorker worker : hasExtendedRegistration ? newWorkers : newWorkers.subList(0, 1)) {
-            var extended = worker.createRegistration().withPartitions(grownPositions, Map.of());
+            var extended = worker.createRegistration().withPartitions(grownPositions, Map.of(), Map.of());
             worker.startPositions = grownPositions;
             worker.possiblyMovedSources = hasExtendedRegistration ? extended.possiblyMovedSources() : List.of();
         }

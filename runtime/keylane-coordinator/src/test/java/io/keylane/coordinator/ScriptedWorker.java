@@ -1,5 +1,6 @@
 package io.keylane.coordinator;
 
+import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
@@ -49,6 +50,7 @@ final class ScriptedWorker implements MessageHandler {
     List<String> alignedSources = List.of(SOURCE);
     List<String> possiblyMovedSources = List.of();
     Map<String, ControlMessage.AlignmentReport> alignments = Map.of();
+    Map<String, List<PartitionBoundary>> boundaries = Map.of();
     Map<String, Integer> sinkPartitionCounts = Map.of("output", 2);
 
     long drainedEpoch = Long.MAX_VALUE;
@@ -118,7 +120,8 @@ final class ScriptedWorker implements MessageHandler {
                 alignedSources,
                 possiblyMovedSources,
                 assignment != null,
-                List.of());
+                List.of(),
+                boundaries);
     }
 
     @Override

@@ -27,9 +27,9 @@ final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String LOCK_FILE = "node.lock";
     /** Grows with any format in the directory, so that an earlier release refuses it before it changes a file. */
-    private static final String FORMAT_VERSION = "2";
+    private static final String FORMAT_VERSION = "3";
 
-    private static final String FORMER_FORMAT_VERSION = "1";
+    private static final List<String> FORMER_FORMAT_VERSIONS = List.of("1", "2");
     private static final String VERSION_PROPERTY = "format-version";
     private static final String ORIGIN_PROPERTY = "first-format-version";
     private static final String CHECKSUM_PREFIX = "crc32c=";
@@ -105,9 +105,13 @@ final class DataDirectory implements AutoCloseable {
             if (text.equals(appendChecksum(body))) {
                 Properties identity = new Properties();
                 identity.load(new StringReader(body));
-                if (identity.replace(VERSION_PROPERTY, FORMER_FORMAT_VERSION, FORMAT_VERSION)) {
+                String version = identity.getProperty(VERSION_PROPERTY, "");
+                if (FORMER_FORMAT_VERSIONS.contains(version)) {
                     formerCopies.add(file);
-                    identity.setProperty(ORIGIN_PROPERTY, FORMER_FORMAT_VERSION);
+                    identity.setProperty(VERSION_PROPERTY, FORMAT_VERSION);
+                }
+                if (version.equals(FORMER_FORMAT_VERSIONS.get(0))) {
+                    identity.setProperty(ORIGIN_PROPERTY, version);
                 }
                 compareIdentity(directory, identity, expectedIdentity);
                 origin = identity.getProperty(ORIGIN_PROPERTY, origin);

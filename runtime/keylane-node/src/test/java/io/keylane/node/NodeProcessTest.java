@@ -323,21 +323,22 @@ class NodeProcessTest {
         assertStartupError("node-name=echo-0, expected other", "node.name=other");
     }
 
-    @Test
-    void raisesFormatVersionOfDirectoryOfEarlierRelease() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void raisesFormatVersionOfDirectoryOfEarlierRelease(int version) throws IOException {
         startNode().close();
         Path dataFile = Files.writeString(directory.resolve("data/log"), "entries");
         for (String name : DataDirectory.IDENTITY_COPIES) {
             Path file = directory.resolve("data").resolve(name);
             String body = Files.readString(file)
-                    .replaceAll("version=\\d+", "version=1")
+                    .replaceAll("version=\\d+", "version=" + version)
                     .replaceAll("crc32c=.*\n", "");
             Files.writeString(file, DataDirectory.appendChecksum(body));
         }
 
         for (int startCount = 0; startCount < 2; startCount++) {
             try (NodeProcess node = startNode()) {
-                assertThat(node.isDataFromEarlierRelease()).isTrue();
+                assertThat(node.isDataFromEarlierRelease()).isEqualTo(version == 1);
             }
             corruptIdentity(DataDirectory.IDENTITY_FILE);
         }
@@ -347,7 +348,8 @@ class NodeProcessTest {
         for (String name : DataDirectory.IDENTITY_COPIES) {
             assertThat(directory.resolve("data").resolve(name))
                     .content()
-                    .contains("format-version=2\n", "first-format-version=1\n");
+                    .contains("format-version=3\n")
+                    .matches(text -> text.contains("first-format-version=1\n") == (version == 1));
         }
     }
 

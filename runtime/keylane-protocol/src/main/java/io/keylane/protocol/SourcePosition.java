@@ -1,6 +1,7 @@
 package io.keylane.protocol;
 
 import io.keylane.api.function.Timer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,12 @@ public record SourcePosition(
 
     public SourcePosition(String source, int partition, String identity, long offset, long watermark) {
         this(source, partition, identity, offset, watermark, 0);
+    }
+
+    public static int countPartitions(List<SourcePosition> positions, String source) {
+        return (int) positions.stream()
+                .filter(position -> position.source.equals(source))
+                .count();
     }
 
     /** Returns this position without a watermark above {@code maxWatermark}. An ended partition stays ended. */

@@ -79,7 +79,8 @@ public final class WorkerRole implements NodeRole {
                     prepared.discoveryGraph(),
                     prepared.startPositions(),
                     prepared.sinkPartitionCounts(),
-                    prepared.keyMovements());
+                    prepared.keyMovements(),
+                    prepared.boundaries());
         } catch (Exception exception) {
             throw new StartupException(
                     "Cannot start job '%s': %s"

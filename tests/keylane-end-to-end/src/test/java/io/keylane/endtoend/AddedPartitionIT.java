@@ -75,12 +75,12 @@ class AddedPartitionIT extends FraudClusterFixture {
         String topic = workload.topicPrefix() + "payments";
         startCluster(workload).requireSuccess();
         stopCluster();
-        producePurchases(address, topic, 0, 0);
+        producePurchases(address, topic, 0, 0, null);
         addPartition(address, topic);
-        producePurchases(address, topic, PURCHASE_COUNT, 0);
+        producePurchases(address, topic, PURCHASE_COUNT, 0, null);
         startCluster(workload).requireSuccess();
 
-        assertCardOrder(address, workload);
+        assertCardOrder(address, workload, 2);
     }
 
     @Test
@@ -102,16 +102,40 @@ class AddedPartitionIT extends FraudClusterFixture {
                 Keylane.runCommand("state", "export", getTarget()).output());
         Keylane.runCommand("state", "import", getTarget(), "--replace", export).requireSuccess();
         stopCluster();
-        producePurchases(address, topic, 0, 1);
-        producePurchases(address, topic, PURCHASE_COUNT, 0);
+        producePurchases(address, topic, 0, 1, null);
+        producePurchases(address, topic, PURCHASE_COUNT, 0, null);
         startCluster(workload).requireSuccess();
 
-        assertCardOrder(address, workload);
+        assertCardOrder(address, workload, 2);
     }
 
-    private static void assertCardOrder(String address, Checker.Workload workload) {
+    /** Timestamps decrease at each addition, so a merge would reverse the moved cards. */
+    @Test
+    void keepsOrderThroughPlannedAdditionsAfterSavepoint(@TempDir Path outputDirectory) throws Exception {
+        Checker.Workload workload = createTopics("smoke");
+        String address = findAddress(workload);
+        String topic = workload.topicPrefix() + "payments";
+        startCluster(workload).requireSuccess();
+        Path savepoint = outputDirectory.resolve("savepoint");
+        Keylane.runCommand("savepoint", "create", getTarget(), savepoint).requireSuccess();
+        stopCluster();
+        long nowMillis = System.currentTimeMillis();
+        int partitionCount = producePurchases(address, topic, 0, 0, nowMillis);
+        for (int round = 1; round < 3; round++) {
+            Keylane.runCommand("add-partitions", "--bootstrap-servers", address, topic, partitionCount + 1)
+                    .requireSuccess();
+            partitionCount = producePurchases(address, topic, round * PURCHASE_COUNT, 0, nowMillis - round * 1000L);
+        }
+        Keylane.runCommand("savepoint", "restore", getTarget(), "--replace", savepoint)
+                .requireSuccess();
+        startCluster(workload).requireSuccess();
+
+        assertCardOrder(address, workload, 3);
+    }
+
+    private static void assertCardOrder(String address, Checker.Workload workload, int roundCount) {
         Map<String, Integer> lastIndexByCard = new HashMap<>();
-        for (var score : readRecords(address, workload.topicPrefix() + "scores", 2 * PURCHASE_COUNT)) {
+        for (var score : readRecords(address, workload.topicPrefix() + "scores", roundCount * PURCHASE_COUNT)) {
             int index =
                     Integer.parseInt(new String(score.value(), UTF_8).replaceFirst(".*\"purchase-(\\d+)\".*", "$1"));
             String card = new String(score.key(), UTF_8);
@@ -125,8 +149,9 @@ class AddedPartitionIT extends FraudClusterFixture {
         return arguments.get(arguments.indexOf("--bootstrap-servers") + 1);
     }
 
-    /** The producer has not learned of the last {@code unknownPartitionCount} partitions. */
-    private static void producePurchases(String address, String topic, int firstIndex, int unknownPartitionCount) {
+    /** Returns the partition count of the producer, which has not learned of the last {@code unknownPartitionCount} partitions. */
+    private static int producePurchases(
+            String address, String topic, int firstIndex, int unknownPartitionCount, Long timestamp) {
         try (var producer = new KafkaProducer<>(
                 Map.of("bootstrap.servers", address), new ByteArraySerializer(), new ByteArraySerializer())) {
             int partitionCount = producer.partitionsFor(topic).size() - unknownPartitionCount;
@@ -137,9 +162,11 @@ class AddedPartitionIT extends FraudClusterFixture {
                         """.formatted(index, card, index);
                 byte[] key = card.getBytes(UTF_8);
                 int partition = Utils.toPositive(Utils.murmur2(key)) % partitionCount;
-                assertThat(producer.send(new ProducerRecord<>(topic, partition, key, purchase.getBytes(UTF_8))))
+                assertThat(producer.send(
+                                new ProducerRecord<>(topic, partition, timestamp, key, purchase.getBytes(UTF_8))))
                         .isNotCancelled();
             }
+            return partitionCount;
         }
     }
 

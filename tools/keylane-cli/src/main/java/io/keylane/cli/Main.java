@@ -2,6 +2,7 @@ package io.keylane.cli;
 
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.api.connector.LocalPaths;
+import io.keylane.cli.command.AddPartitionsCommand;
 import io.keylane.cli.command.CheckpointsCommand;
 import io.keylane.cli.command.ClusterCommand;
 import io.keylane.cli.command.DashboardCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DashboardCommand.class,
             CheckpointsCommand.class,
             SkipCommand.class,
+            AddPartitionsCommand.class,
             StateCommand.class,
             SavepointCommand.class,
             InitCommand.class,

@@ -1,6 +1,7 @@
 package io.keylane.benchmarks.connector;
 
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
@@ -112,6 +113,7 @@ public final class ConnectorBenchmark {
     /** The time includes the start of the reader, but not the discovery of partitions. */
     private static double timeSource(Source<Order> source, int recordCount) throws InterruptedException {
         List<PartitionOffset> partitions = source.discoverPartitions();
+        source.setAlignment(ReaderAlignment.UNORDERED);
         OrderCounter counter = new OrderCounter();
         Semaphore wakeUps = new Semaphore(0);
         long startNanos = System.nanoTime();

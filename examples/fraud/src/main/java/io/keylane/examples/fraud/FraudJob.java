@@ -53,7 +53,7 @@ public final class FraudJob implements Job {
         PaymentParser parser = new PaymentParser();
         ResultEncoders encoders = new ResultEncoders();
 
-        KafkaSource source = KafkaSource.builder(kafka, prefix + "payments").build();
+        KafkaSource source = options.createPaymentSource(kafka);
         DataStream<Payment> parsed =
                 graph.readFrom("payments", source).flatMap((record, output) -> parseRecord(parser, record, output));
         parsed.getSideOutput(REJECTED_PAYMENTS)

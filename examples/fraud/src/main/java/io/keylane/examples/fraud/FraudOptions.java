@@ -2,14 +2,11 @@ package io.keylane.examples.fraud;
 
 import io.keylane.examples.fraud.payment.Payment;
 import io.keylane.kafka.KafkaCluster;
-import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
+import io.keylane.kafka.KafkaSource;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -43,6 +40,10 @@ public final class FraudOptions {
     @Option(names = "--kafka-properties-file", paramLabel = "FILE")
     @Nullable
     Path kafkaPropertiesFile;
+
+    @Option(names = "--former-partition-counts", paramLabel = "none|N,...")
+    @Nullable
+    String formerPartitionCounts;
 
     @Option(names = "--allow-unsafe-topics")
     boolean allowsUnsafeTopics;
@@ -80,21 +81,32 @@ public final class FraudOptions {
                 .setProgressTopic(topicPrefix + "fraud-progress")
                 .setAllowsUnsafeTopics(allowsUnsafeTopics);
         if (kafkaPropertiesFile != null) {
-            Properties properties = readProperties(kafkaPropertiesFile);
-            properties.stringPropertyNames().forEach(name -> builder.setProperty(name, properties.getProperty(name)));
+            builder.loadProperties(kafkaPropertiesFile);
         }
         return builder.setProperties(kafkaProperties).build();
     }
 
-    private static Properties readProperties(Path file) {
-        Properties properties = new Properties();
-        try {
-            properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
-        } catch (IOException exception) {
-            throw new IllegalArgumentException(
-                    "Cannot read --kafka-properties-file=%s as UTF-8 text: %s".formatted(file, exception), exception);
+    KafkaSource createPaymentSource(KafkaCluster kafka) {
+        KafkaSource.Builder builder = KafkaSource.builder(kafka, topicPrefix + "payments");
+        if (formerPartitionCounts != null) {
+            builder.setFormerPartitionCounts(parseCounts(formerPartitionCounts));
         }
-        return properties;
+        return builder.build();
+    }
+
+    private static int[] parseCounts(String text) {
+        try {
+            return text.equals("none")
+                    ? new int[0]
+                    : Stream.of(text.split(",", -1))
+                            .map(String::strip)
+                            .mapToInt(Integer::parseInt)
+                            .toArray();
+        } catch (NumberFormatException exception) {
+            throw new IllegalArgumentException(
+                    "--former-partition-counts=%s must be 'none' or comma-separated numbers".formatted(text),
+                    exception);
+        }
     }
 
     private static void checkRange(String name, long value, long minimum, long maximum) {

@@ -4,8 +4,8 @@ package io.keylane.api.connector;
 public enum KeyMovement {
     /** Added partitions move no key. */
     NEVER,
-    /** Added partitions move keys, but none were added within the input of a new job. */
+    /** Added partitions move keys, but each addition within the input of a new job has a boundary. */
     ON_ADDITION,
-    /** Added partitions move keys, and some may have been added within the input of a new job. */
+    /** Added partitions move keys, and an addition within the input of a new job may lack a boundary. */
     POSSIBLY_MOVED
 }

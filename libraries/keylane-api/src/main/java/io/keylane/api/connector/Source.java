@@ -21,7 +21,15 @@ public interface Source<T> {
         return false;
     }
 
-    /** Is called when a worker starts. May block. */
+    /**
+     * Returns the planned additions of the input {@code identity} up to {@code partitionCount} partitions, ascending. It is called when a
+     * worker starts, and when it has discovered more partitions. May block. Readers must obey {@link ReaderAlignment#getOffsetLimit}.
+     */
+    default List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
+        return List.of();
+    }
+
+    /** Is called when a worker starts, after {@link #discoverBoundaries}. May block. */
     default KeyMovement discoverKeyMovement() {
         return KeyMovement.NEVER;
     }

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.api.connector.MergeProgress;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,8 @@ final class AttemptScheduler {
     private static final int MAX_GRACE_FACTOR = 6;
     /** An attempt that has run for this many maximum back-offs resets the back-off. */
     private static final int BACKOFF_RESET_FACTOR = 3;
+
+    private static final long MERGE_PROGRESS_INTERVAL_MILLIS = 5000;
 
     final RescalePolicy rescaling;
     final WorkerExclusions exclusions;
@@ -138,7 +142,7 @@ final class AttemptScheduler {
     Change planAttempt(JobRecord job, CheckpointTracker tracker, boolean isStopRequested) {
         String restartCause = findRestartCause(job);
         String cause = restartCause == null && job.lifecycle().isActive() && !isStopRequested
-                ? rescaling.findCause(job, tracker::isAlignmentFinished)
+                ? rescaling.findCause(job, tracker)
                 : restartCause;
         if (cause == null || !areWorkersReady(job) || !storage.hasQuorumReported(job.placement())) {
             handoverAttempt = 0;
@@ -162,6 +166,23 @@ final class AttemptScheduler {
                 job.storedCatalog().withSchemas(registrations.get(0).schemas()),
                 tracker.declineAll(job, "The attempt ended: " + cause),
                 exclusions.listUnrecordedIncidents(job));
+    }
+
+    /** Returns the record of a merge that has found its end or has run for another interval, or null. */
+    public Change.@Nullable RecordMergeProgress planMergeProgress(JobRecord job, CheckpointTracker tracker) {
+        for (String source : job.attempt().listMergedSources()) {
+            MergeProgress stored = job.attempt().getAlignment(source).mergeProgress();
+            MergeProgress reported = tracker.streamAlignmentReports(source)
+                    .flatMap(report -> Stream.ofNullable(report.mergeProgress()))
+                    .findFirst()
+                    .orElse(stored);
+            if (stored.endOffsets().isEmpty()
+                    && (!reported.endOffsets().isEmpty()
+                            || reported.elapsedMillis() - stored.elapsedMillis() >= MERGE_PROGRESS_INTERVAL_MILLIS)) {
+                return new Change.RecordMergeProgress(source, reported);
+            }
+        }
+        return null;
     }
 
     /** Returns the record of a lost worker that no next attempt can carry, because no worker is left; or null. */

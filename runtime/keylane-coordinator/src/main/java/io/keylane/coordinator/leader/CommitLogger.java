@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.monitoring.AlignmentDiagnosis;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.Change.HaltJob;
@@ -33,6 +34,9 @@ final class CommitLogger {
                     job.name(),
                     job.getCompleted(),
                     workerNames);
+            if (!job.attempt().alignments().isEmpty()) {
+                LOG.info("In job='{}', {}", job.name(), AlignmentDiagnosis.describeAlignments(job));
+            }
         } else if (change instanceof Change.RestoreJob) {
             LOG.warn(
                     "The log had lost commits of job='{}'; restored it at checkpoint={} from a storage node's backup",

@@ -315,6 +315,9 @@ final class JobController {
                                 : scheduler.planAttempt(job, checkpoints, isStopRequested()),
                         () -> mayAdvance ? placements.planPlacement(job) : null,
                         () -> pins.planChange(job),
+                        () -> mayAdvance && job.lifecycle().isActive()
+                                ? scheduler.planMergeProgress(job, checkpoints)
+                                : null,
                         () -> mayAdvance && job.lifecycle().isActive() && !edits.hasEditor()
                                 ? planCheckpoint(job, checkpoints)
                                 : null,

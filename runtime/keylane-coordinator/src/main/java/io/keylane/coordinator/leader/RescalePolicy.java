@@ -1,17 +1,17 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.WorkerRegistry;
 import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers the next attempt of one job gets, and when a healthy attempt should end. */
@@ -71,7 +71,7 @@ final class RescalePolicy {
 
     /** Returns why the attempt should hand over to a new one, or null. */
     @Nullable
-    String findCause(JobRecord job, Predicate<String> isAlignmentFinished) {
+    String findCause(JobRecord job, CheckpointTracker tracker) {
         List<ControlMessage.WorkerRegistration> registrations = selectWorkers(job).stream()
                 .map(session -> session.registration)
                 .filter(Objects::nonNull)
@@ -84,11 +84,11 @@ final class RescalePolicy {
                         registration.sinkPartitionCounts(), job.attempt().sinkPartitionCounts()))) {
             return "the output has new partitions";
         }
-        Set<String> mergedSources = job.attempt().formerPartitionCounts().keySet().stream()
-                .filter(source -> job.attempt().partitions().stream()
-                        .anyMatch(assigned -> assigned.position().source().equals(source)))
-                .collect(Collectors.toSet());
-        if (mergedSources.stream().anyMatch(isAlignmentFinished)) {
+        if (job.attempt().alignments().keySet().stream().anyMatch(source -> hasReachedBoundary(job, source))) {
+            return "the input has reached a planned addition of partitions";
+        }
+        List<String> mergedSources = job.attempt().listMergedSources();
+        if (mergedSources.stream().anyMatch(tracker::isAlignmentFinished)) {
             return "the input is past the keys that added partitions have moved";
         }
         List<WorkerSession> changing = workers.getAdmitted().stream()
@@ -100,6 +100,13 @@ final class RescalePolicy {
             boolean hasSequentialSource = registrations.stream()
                     .anyMatch(registration -> !registration.sequentialSources().isEmpty());
             return mergedSources.isEmpty() && !hasSequentialSource ? load.findRebalanceCause(job) : null;
+        }
+        // Further workers do not speed up a merge, and a new attempt would scan its backlog again.
+        if (changing.stream().noneMatch(WorkerSession::isLeaving)
+                && mergedSources.stream()
+                        .flatMap(tracker::streamAlignmentReports)
+                        .anyMatch(ControlMessage.AlignmentReport::hasBacklog)) {
+            return null;
         }
         boolean isSettled = changing.stream()
                 .allMatch(session -> hasWaited(session, returnsWithOthers(session, job) ? GROUP_JOIN_DELAY_FACTOR : 1)
@@ -118,6 +125,17 @@ final class RescalePolicy {
                 && !session.isMemberOf(job)
                 && !job.lifecycle().needsNewWorker()
                 && !hasWaited(session, MAX_JOIN_DELAY_FACTOR);
+    }
+
+    /** Returns whether a completed checkpoint covers all offsets of the next boundary of {@code source}. */
+    private static boolean hasReachedBoundary(JobRecord job, String source) {
+        List<PartitionBoundary> boundaries = job.attempt().getAlignment(source).boundaries();
+        return !boundaries.isEmpty()
+                && AlignmentPlan.countRemainingOffsets(
+                                source,
+                                job.recoveryPoint().positions(),
+                                boundaries.get(0).offsets())
+                        == 0;
     }
 
     /** Returns whether {@code session} is one of several absent workers that were lost together, up to half of all. */

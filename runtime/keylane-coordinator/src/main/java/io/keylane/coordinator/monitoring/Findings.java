@@ -25,8 +25,11 @@ final class Findings {
         findings.addAll(added);
     }
 
-    /** @param hasAllStatistics whether the measurements cover each worker that has tasks */
-    StatusResponse applyTo(StatusResponse status, boolean hasAllStatistics) {
+    /**
+     * @param hasAllStatistics whether the measurements cover each worker that has tasks
+     * @param alignments the result of {@link AlignmentDiagnosis#describeAlignments}
+     */
+    StatusResponse applyTo(StatusResponse status, boolean hasAllStatistics, String alignments) {
         String activity = hasAllStatistics ? describeActivity(status.measurements()) : "rate unknown";
         List<Finding> sorted = findings.isEmpty()
                 ? List.of(new Finding(Finding.Cause.HEALTHY, List.of(), activity))
@@ -38,6 +41,9 @@ final class Findings {
         if (sorted.get(0).cause().isDegradation()) {
             sorted.stream().limit(MAX_DEGRADATION_COUNT).skip(1).forEach(finding -> parts.add(finding.description()));
             parts.add(activity);
+        }
+        if (!alignments.isEmpty()) {
+            parts.add(alignments);
         }
         return status.withDiagnosis(String.join("; ", parts), sorted);
     }

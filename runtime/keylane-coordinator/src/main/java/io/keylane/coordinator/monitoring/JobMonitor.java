@@ -142,7 +142,7 @@ public final class JobMonitor {
                         settings.expectedWorkerCount(),
                         nowMillis)
                 .listFindings());
-        findings.addFindings(createSpeedDiagnosis(status, workers).listFindings());
+        findings.addFindings(createSpeedDiagnosis(job, status, workers).listFindings());
         findings.addFindings(stagingLatencies.findSlowNodes(status.storageNodes()));
         findings.addFinding(
                 EventTimeDiagnosis.findFutureWatermark(job.recoveryPoint(), nowMillis, maxEventTimeLeadMillis));
@@ -150,11 +150,15 @@ public final class JobMonitor {
         // The watermark advances only with checkpoints.
         if (status.jobState() == JobState.RUNNING && !progress.isCheckpointOverdue()) {
             findings.addFinding(EventTimeDiagnosis.findStuckWatermark(
-                    job.recoveryPoint().positions(),
+                    job.recoveryPoint().positions().stream()
+                            .filter(position -> job.attempt()
+                                    .getAlignment(position.source())
+                                    .readsPartition(position.partition()))
+                            .toList(),
                     GraphVertex.listEventTimeSources(graph),
                     Duration.ofNanos(watermarkDelayNanos)));
         }
-        return findings.applyTo(status, hasAllStatistics);
+        return findings.applyTo(status, hasAllStatistics, AlignmentDiagnosis.describeAlignments(job));
     }
 
     /** Returns false if the sources do not know their lag. */
@@ -188,7 +192,7 @@ public final class JobMonitor {
                         .minus(settings.checkpoints().interval());
     }
 
-    private SpeedDiagnosis createSpeedDiagnosis(StatusResponse status, List<WorkerObservation> workers) {
+    private SpeedDiagnosis createSpeedDiagnosis(JobRecord job, StatusResponse status, List<WorkerObservation> workers) {
         Map<String, ProcessorSample> processors = new TreeMap<>();
         Map<String, Double> readMillisByWorker = new TreeMap<>();
         for (WorkerObservation worker : workers) {
@@ -199,7 +203,12 @@ public final class JobMonitor {
         statisticsByWorker.forEach((name, received) -> readMillisByWorker.put(
                 name, received.statistics().measurements().readLatencyMillis()));
         readMillisByWorker.values().removeIf(millis -> millis == 0);
-        return new SpeedDiagnosis(status, processors, readMillisByWorker, recentPhases.findLongestPhase(getNanos()));
+        return new SpeedDiagnosis(
+                status,
+                processors,
+                readMillisByWorker,
+                recentPhases.findLongestPhase(getNanos()),
+                !job.attempt().listMergedSources().isEmpty());
     }
 
     private List<KeyStatus> listKeys(JobRecord job, boolean showsKeys) {

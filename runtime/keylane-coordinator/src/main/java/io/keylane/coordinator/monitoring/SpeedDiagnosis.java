@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param processors the latest sample of each worker that has tasks
  * @param readMillisByWorker the mean read latency of each worker that has read in the last second
  * @param longestPhase from {@link RecentPhases#findLongestPhase}
+ * @param isMerging whether one task merges a source after added partitions
  */
 record SpeedDiagnosis(
         StatusResponse status,
         Map<String, ProcessorSample> processors,
         Map<String, Double> readMillisByWorker,
-        @Nullable PhaseDuration longestPhase) {
+        @Nullable PhaseDuration longestPhase,
+        boolean isMerging) {
     private static final double MAX_READ_LATENCY_MILLIS = 100;
 
     /** All workers read from the same storage nodes, so those do not explain latencies that differ by this factor. */
@@ -141,7 +143,14 @@ record SpeedDiagnosis(
                 .mapToInt(StatusResponse.WorkerStatus::taskCount)
                 .sum();
         String calls = describeCalls(figures);
-        if (isBusy()
+        if (isMerging && calls == null) {
+            return figures.recordsPerSecond() == 0
+                    ? "a merge scans its backlog first, and waits for each partition and open transaction"
+                    : String.format(
+                            Locale.ROOT,
+                            "a merge reads %,d records/s, which further workers cannot raise",
+                            figures.recordsPerSecond());
+        } else if (isBusy()
                 && !keys.isEmpty()
                 && taskCount > 1
                 && keys.get(0).recordsPerSecond() * taskCount > figures.recordsPerSecond()) {

@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,15 +98,16 @@ public final class AttemptPlanner {
             assignedWorkers.add(new AssignedWorker(worker.endpoint(), worker.incarnation(), tasks));
             taskCount += tasks.length;
         }
-        List<SourcePosition> positions = resolvePositions(selectStoredPositions(job, workers), workers);
+        List<SourcePosition> storedPositions = selectStoredPositions(job, workers);
+        List<SourcePosition> positions = resolvePositions(storedPositions, workers);
         int keyGroupCount = job.placement().getShardCount();
-        Map<String, List<Integer>> formerCounts =
-                listFormerPartitionCounts(job, workers, positions, isAlignmentFinished);
+        var alignment = new AlignmentPlanner(job.attempt(), workers, storedPositions, positions, isAlignmentFinished);
+        Set<String> singleReaderSources = alignment.alignments.entrySet().stream()
+                .filter(entry -> entry.getValue().isMerged())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(HashSet::new));
         TaskLayout layout = followsFailure
-                        && formerCounts
-                                .keySet()
-                                .containsAll(
-                                        job.attempt().formerPartitionCounts().keySet())
+                        && singleReaderSources.containsAll(job.attempt().listMergedSources())
                         && positions.size() == job.attempt().partitions().size()
                         && job.attempt()
                                 .graphFingerprint()
@@ -117,7 +118,6 @@ public final class AttemptPlanner {
         if (layout == null) {
             layout = load.planLayout(keyGroupCount, positions, taskCount);
         }
-        Set<String> singleReaderSources = new HashSet<>(formerCounts.keySet());
         workers.forEach(worker -> singleReaderSources.addAll(worker.sequentialSources()));
         return new Attempt(
                 job.attempt().number() + 1,
@@ -128,8 +128,9 @@ public final class AttemptPlanner {
                 layout.assignPartitions(positions, singleReaderSources),
                 Math.max(job.attempt().streamCount(), workers.size()),
                 mergeSinkPartitionCounts(job, workers),
-                formerCounts,
-                listAddedSources(job, positions));
+                alignment.formerCounts,
+                listAddedSources(job, positions),
+                alignment.alignments);
     }
 
     /**
@@ -184,7 +185,8 @@ public final class AttemptPlanner {
                 1,
                 alone.sinkPartitionCounts(),
                 Map.of(),
-                List.of());
+                List.of(),
+                Map.of());
     }
 
     /**
@@ -210,56 +212,6 @@ public final class AttemptPlanner {
             positions.addAll(partitions.values());
         });
         return positions;
-    }
-
-    /** Returns {@link Attempt#formerPartitionCounts} for an attempt that reads {@code positions}. */
-    private static Map<String, List<Integer>> listFormerPartitionCounts(
-            JobRecord job,
-            List<WorkerRegistration> workers,
-            List<SourcePosition> positions,
-            Predicate<String> isAlignmentFinished) {
-        Map<String, Map<Integer, SourcePosition>> stored = indexPositions(selectStoredPositions(job, workers));
-        Map<String, List<Integer>> countsBySource = new TreeMap<>();
-        Map<String, Map<Integer, SourcePosition>> previous = indexPositions(job.attempt().partitions().stream()
-                .map(AssignedPartition::position)
-                .toList());
-        indexPositions(positions).forEach((source, partitions) -> {
-            if (!workers.get(0).alignedSources().contains(source)) {
-                return;
-            }
-            TreeSet<Integer> counts = new TreeSet<>(
-                    isAlignmentFinished.test(source)
-                            ? List.of()
-                            : job.attempt().formerPartitionCounts().getOrDefault(source, List.of()));
-            counts.add(stored.getOrDefault(source, partitions).size());
-            if (!stored.containsKey(source)) {
-                counts.add(previous.getOrDefault(source, partitions).size());
-            }
-            if (hasUnknownHistory(job, stored.get(source))
-                    && workers.stream().anyMatch(worker -> worker.mayHaveMovedKeys(source, partitions.size()))) {
-                counts.add(1);
-            }
-            if (counts.first() < partitions.size()) {
-                countsBySource.put(source, List.copyOf(counts.headSet(partitions.size())));
-            }
-        });
-        // A source that this version lacks keeps its offsets, so a rollback must continue its merge.
-        job.attempt().formerPartitionCounts().forEach((source, counts) -> {
-            if (stored.containsKey(source)
-                    && positions.stream()
-                            .noneMatch(position -> position.source().equals(source))
-                    && !isAlignmentFinished.test(source)) {
-                countsBySource.put(source, counts);
-            }
-        });
-        return countsBySource;
-    }
-
-    /** Returns whether the job starts to read a source: it is new, or an import has set offsets that no reader has stored. */
-    private static boolean hasUnknownHistory(JobRecord job, @Nullable Map<Integer, SourcePosition> storedPartitions) {
-        return storedPartitions == null
-                || (job.attempt().workers().isEmpty()
-                        && storedPartitions.values().stream().allMatch(position -> position.generation() == 0));
     }
 
     /** A registration may be older than the previous attempt, so a count never falls. */

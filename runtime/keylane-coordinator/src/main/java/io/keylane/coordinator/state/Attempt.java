@@ -1,10 +1,13 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.api.connector.MergeProgress;
+import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One assignment of key groups and source partitions to tasks.
@@ -14,6 +17,7 @@ import java.util.Map;
  * @param sinkPartitionCounts the highest partition count that any worker has found for each target of the sinks
  * @param formerPartitionCounts as in the assignment
  * @param addedSources those that no checkpoint of workers had when the attempt started
+ * @param alignments as in the assignment
  */
 public record Attempt(
         int number,
@@ -25,10 +29,11 @@ public record Attempt(
         int streamCount,
         Map<String, Integer> sinkPartitionCounts,
         Map<String, List<Integer>> formerPartitionCounts,
-        List<String> addedSources) {
+        List<String> addedSources,
+        Map<String, AlignmentPlan> alignments) {
     /** Precedes the first attempt. */
     static final Attempt NONE =
-            new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of());
+            new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of());
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber, List<String> newAddedSources) {
@@ -47,7 +52,35 @@ public record Attempt(
                 streamCount,
                 sinkPartitionCounts,
                 newFormerPartitionCounts,
-                newAddedSources);
+                newAddedSources,
+                alignments);
+    }
+
+    Attempt withMergeProgress(String source, MergeProgress progress) {
+        Map<String, AlignmentPlan> newAlignments = new TreeMap<>(alignments);
+        newAlignments.computeIfPresent(source, (unused, alignment) -> alignment.withMergeProgress(progress));
+        return new Attempt(
+                number,
+                graphFingerprint,
+                hasSink,
+                workers,
+                keyGroupOwners,
+                partitions,
+                streamCount,
+                sinkPartitionCounts,
+                formerPartitionCounts,
+                addedSources,
+                newAlignments);
+    }
+
+    public AlignmentPlan getAlignment(String source) {
+        return alignments.getOrDefault(source, AlignmentPlan.NONE);
+    }
+
+    public List<String> listMergedSources() {
+        return alignments.keySet().stream()
+                .filter(source -> getAlignment(source).isMerged())
+                .toList();
     }
 
     public boolean hasWorkerName(String workerName) {

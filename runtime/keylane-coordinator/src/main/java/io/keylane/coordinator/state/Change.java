@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.api.connector.MergeProgress;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.SavepointLocation;
@@ -151,6 +152,9 @@ public sealed interface Change {
 
     /** Ends the attempt, so that none that has read the record completes a checkpoint. Later attempts skip it. */
     record SkipRecord(SkippedRecord record) implements Change {}
+
+    /** Lets later attempts continue the merge of {@code source}. */
+    record RecordMergeProgress(String source, MergeProgress progress) implements Change {}
 
     record DeleteJob() implements Change {}
 

@@ -151,7 +151,8 @@ public record JobRecord(
                 recoveryPoint.getEventTime(),
                 assigned.sinkPartitionCounts(),
                 skippedRecords,
-                attempt.formerPartitionCounts());
+                assigned.formerPartitionCounts(),
+                assigned.alignments());
     }
 
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
@@ -263,6 +264,8 @@ public record JobRecord(
             newAttempt = attempt.withoutWorkers(attempt.number() + 1, listUncheckpointedSources());
             newDecidedEpoch = getCompleted().epoch();
             newLifecycle = lifecycle.phase() == Lifecycle.Phase.STOPPED ? lifecycle : Lifecycle.INITIAL;
+        } else if (change instanceof Change.RecordMergeProgress merge) {
+            newAttempt = attempt.withMergeProgress(merge.source(), merge.progress());
         } else if (change instanceof Change.AddPin) {
             newPins.add(getCompleted());
         } else if (change instanceof Change.StartEdit) {

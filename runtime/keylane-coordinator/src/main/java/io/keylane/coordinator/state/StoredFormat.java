@@ -12,8 +12,8 @@ final class StoredFormat<T> {
     static final StoredFormat<ClusterState.Snapshot> SNAPSHOT =
             new StoredFormat<>(ClusterState.Snapshot.class, Version1Migration::convertSnapshot);
 
-    /** Version 3 only adds fields and commands to version 2, so one codec reads both. */
-    private static final int FORMAT_VERSION = 3;
+    /** Later versions only add fields and commands to version 2, so one codec reads them all. */
+    private static final int FORMAT_VERSION = 4;
 
     private final TaggedCodec<T> codec;
     private final Function<ByteReader, byte[]> version1Migration;

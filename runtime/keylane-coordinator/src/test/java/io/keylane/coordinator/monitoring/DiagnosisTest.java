@@ -34,6 +34,7 @@ class DiagnosisTest {
     private JobState state = JobState.RUNNING;
     private String reason = "";
     private Failure failure;
+    private boolean isMerging;
     private CheckpointSummary lastCheckpoint;
     private Measurements figures = new Measurements(100_000, 5000, 6, 700, 0, 900, 10, 0.4);
     private List<KeyStatus> keys = List.of(HOT_KEY);
@@ -79,10 +80,11 @@ class DiagnosisTest {
         findings.addFinding(new ProgressDiagnosis(status, checkpointDelay, outputDelay).findHalt());
         findings.addFindings(new StorageDiagnosis(status, shards, false).listFindings());
         findings.addFindings(
-                new SpeedDiagnosis(status, processors, readMillisByWorker, phases.findLongestPhase(0)).listFindings());
+                new SpeedDiagnosis(status, processors, readMillisByWorker, phases.findLongestPhase(0), isMerging)
+                        .listFindings());
         findings.addFinding(EventTimeDiagnosis.findStuckWatermark(
                 List.of(new SourcePosition("payments", 2, "", 0, 0)), Set.of("payments"), watermarkDelay));
-        return findings.applyTo(status, true).diagnosis();
+        return findings.applyTo(status, true, "").diagnosis();
     }
 
     @Test
@@ -101,6 +103,14 @@ class DiagnosisTest {
         state = haltedState;
         reason = "the reason";
         assertThat(describeCondition()).isEqualTo(expectedPrefix + ": the reason");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, a merge scans its backlog", "11000, further workers cannot raise"})
+    void namesMergeAsCauseOfBacklog(long recordsPerSecond, String expectedCause) {
+        isMerging = true;
+        figures = new Measurements(recordsPerSecond, 3_000_000, 0, 0, 0, 0, 0, 0.95);
+        assertThat(describeCondition()).contains("3,000,000 records behind", expectedCause);
     }
 
     @Test

@@ -91,7 +91,8 @@ final class PlanningTest {
                 workerCount,
                 Map.of(),
                 Map.of(),
-                List.of());
+                List.of(),
+                Map.of());
 
         TaskLayout layout = SurvivorLayout.planLayout(
                 previous,

@@ -199,7 +199,8 @@ final class ClusterStateTest {
                 1,
                 Map.of(),
                 Map.of(),
-                List.of());
+                List.of(),
+                Map.of());
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 

@@ -60,7 +60,7 @@ final class FragmentOutput implements Fragment {
         for (GraphNode node : graph.getNodes()) {
             if (node.operation() instanceof Operation.Read<?> read
                     && (read.source().isSequential()
-                            || assignment.formerPartitionCounts().containsKey(read.name()))) {
+                            || assignment.getAlignment(read.name()).isMerged())) {
                 mergedSourceIndexes.set(node.index());
             }
         }

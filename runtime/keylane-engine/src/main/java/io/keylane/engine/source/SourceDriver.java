@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Polls the source partitions of one task, and tracks their offsets and watermarks. */
@@ -40,6 +41,10 @@ public final class SourceDriver {
     private final TaskClock clock;
     private final RecordCounter counter;
     private final List<SourceInput> inputs = new ArrayList<>();
+
+    /** The task's partitions that begin beyond the next boundary of their source. */
+    private final List<SourcePosition> unreadPositions = new ArrayList<>();
+
     private Epoch epoch;
 
     private @Nullable SourceInput currentInput;
@@ -91,7 +96,10 @@ public final class SourceDriver {
             SourcePosition position = assigned.position();
             if (position.source().equals(operation.name())) {
                 input.assignedPartitionCount++;
-                if (assigned.task() == taskIndex) {
+                if (assigned.task() == taskIndex
+                        && !assignment.getAlignment(operation.name()).readsPartition(position.partition())) {
+                    unreadPositions.add(position);
+                } else if (assigned.task() == taskIndex) {
                     SourcePartition partition = new SourcePartition(
                             position,
                             RecordLocation.encodePartition(
@@ -216,7 +224,7 @@ public final class SourceDriver {
                         state.getFinalWatermark()))
                 .toList();
         epoch.setPositions(
-                positions,
+                Stream.concat(positions.stream(), unreadPositions.stream()).toList(),
                 partitions.stream().mapToLong(state -> state.watermark).max().orElse(Long.MIN_VALUE));
         epoch = nextEpoch;
     }

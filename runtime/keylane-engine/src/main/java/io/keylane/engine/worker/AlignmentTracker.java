@@ -1,9 +1,12 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.ReaderAlignment;
+import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.message.ControlMessage;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in the alignment of one source.
@@ -12,23 +15,30 @@ import java.util.List;
  */
 final class AlignmentTracker implements ReaderAlignment {
     private final List<Integer> partitionCounts;
+    private final AlignmentPlan plan;
+    private volatile @Nullable MergeProgress mergeProgress;
+    private volatile boolean hasBacklog;
     private volatile boolean hasAddedPartitions;
     private volatile boolean isFinished;
 
     /** A later attempt starts beyond the aligned records only once this epoch has completed. */
     private long finishedEpoch = Long.MAX_VALUE;
 
-    AlignmentTracker(List<Integer> partitionCounts) {
+    AlignmentTracker(List<Integer> partitionCounts, AlignmentPlan plan) {
+        this.plan = plan;
         this.partitionCounts = partitionCounts;
     }
 
     static AlignmentTracker forSource(String source, ControlMessage.Assignment assignment) {
         List<Integer> counts =
                 new ArrayList<>(assignment.formerPartitionCounts().getOrDefault(source, List.of()));
-        counts.add((int) assignment.partitions().stream()
+        AlignmentPlan plan = assignment.getAlignment(source);
+        int readCount = plan.countReadPartitions((int) assignment.partitions().stream()
                 .filter(assigned -> assigned.position().source().equals(source))
                 .count());
-        return new AlignmentTracker(List.copyOf(counts));
+        counts.removeIf(count -> count >= readCount);
+        counts.add(readCount);
+        return new AlignmentTracker(List.copyOf(counts), plan);
     }
 
     @Override
@@ -37,8 +47,25 @@ final class AlignmentTracker implements ReaderAlignment {
     }
 
     @Override
+    public long getOffsetLimit(int partition) {
+        return plan.getOffsetLimit(partition);
+    }
+
+    /** Before a boundary, the readers also report the partitions that begin at it. */
+    @Override
     public void reportAddedPartitions() {
-        hasAddedPartitions = true;
+        hasAddedPartitions = plan.boundaries().isEmpty();
+    }
+
+    @Override
+    public MergeProgress getMergeProgress() {
+        return plan.mergeProgress();
+    }
+
+    @Override
+    public void reportMergeProgress(MergeProgress progress, boolean hasBacklog) {
+        mergeProgress = progress;
+        this.hasBacklog = hasBacklog;
     }
 
     @Override
@@ -58,6 +85,6 @@ final class AlignmentTracker implements ReaderAlignment {
     }
 
     ControlMessage.AlignmentReport createReport(long completedEpoch) {
-        return new ControlMessage.AlignmentReport(completedEpoch >= finishedEpoch);
+        return new ControlMessage.AlignmentReport(completedEpoch >= finishedEpoch, mergeProgress, hasBacklog);
     }
 }

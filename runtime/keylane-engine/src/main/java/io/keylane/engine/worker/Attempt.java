@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.output.Publisher;
 import io.keylane.engine.task.TaskCheckpoint;
@@ -74,8 +75,12 @@ final class Attempt {
 
     void startTasks() {
         context.job().setSinkPartitionCounts(assignment.sinkPartitionCounts());
-        if (!isWarmUp) {
-            alignments.putAll(context.job().alignSources(assignment));
+        if (isWarmUp) {
+            context.job().alignSources(source -> ReaderAlignment.UNORDERED);
+        } else {
+            context.job()
+                    .alignSources(source -> alignments.computeIfAbsent(
+                            source, unused -> AlignmentTracker.forSource(source, assignment)));
         }
 
         components.groups.forEach(TaskGroup::start);

@@ -1,6 +1,9 @@
 package io.keylane.engine.worker;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.SourcePosition;
@@ -38,6 +41,13 @@ public final class PartitionDiscovery {
     private final EventLoop blockingLoop;
     private final Map<String, Integer> assignedCounts;
     private final boolean includesSources;
+
+    /** Those of the sources that have grown since the worker started. */
+    private final Map<String, List<PartitionBoundary>> foundBoundaries = new TreeMap<>();
+
+    /** By source, the partition count at its last lookup of boundaries. Only the blocking loop uses it. */
+    private final Map<String, Integer> inspectedCounts = new TreeMap<>();
+
     private @Nullable List<SourcePosition> extendedPositions;
 
     private @Nullable Map<String, Integer> extendedCounts;
@@ -76,6 +86,25 @@ public final class PartitionDiscovery {
                 .toList();
     }
 
+    /** Returns the boundaries that precede the partitions of {@code read} in {@code positions}. It blocks. */
+    static List<PartitionBoundary> discoverBoundaries(Operation.Read<?> read, List<SourcePosition> positions) {
+        List<PartitionBoundary> boundaries = positions.stream()
+                .filter(position -> position.source().equals(read.name()))
+                .findFirst()
+                .map(first -> read.source()
+                        .discoverBoundaries(first.identity(), SourcePosition.countPartitions(positions, read.name())))
+                .orElse(List.of());
+        for (PartitionBoundary boundary : boundaries) {
+            if (boundary.offsets().isEmpty() || boundary.getFormerPartitionCount() >= boundary.newPartitionCount()) {
+                throw new ConnectorException(
+                        "A boundary of source='%s' has %d offsets, expected at least 1 and fewer than newPartitionCount=%d"
+                                .formatted(
+                                        read.name(), boundary.getFormerPartitionCount(), boundary.newPartitionCount()));
+            }
+        }
+        return boundaries;
+    }
+
     /** Returns the partition counts of the open sinks of {@code graph}, which also read their limits again. It blocks. */
     static Map<String, Integer> discoverSinkPartitions(JobGraph graph) {
         Map<String, Integer> counts = new TreeMap<>();
@@ -85,10 +114,28 @@ public final class PartitionDiscovery {
         return counts;
     }
 
-    void scheduleLookup() {
+    void start() {
+        if (lacksBoundaries()) {
+            startSourceLookup();
+        }
+        scheduleLookup();
+    }
+
+    /** Returns whether another worker has found added partitions. A restore may need their boundaries when that worker is gone. */
+    private boolean lacksBoundaries() {
+        return context.job().listSources(KeyMovement.ON_ADDITION).stream()
+                .anyMatch(source -> !foundBoundaries.containsKey(source)
+                        && SourcePosition.countPartitions(assignedPositions, source) > countInitialPartitions(source));
+    }
+
+    private int countInitialPartitions(String source) {
+        return SourcePosition.countPartitions(context.job().startPositions(), source);
+    }
+
+    private void scheduleLookup() {
         mainLoop.schedule(context.settings().discoveryIntervalNanos(), () -> {
             if (!isClosed) {
-                if (includesSources) {
+                if (includesSources || lacksBoundaries()) {
                     startSourceLookup();
                 }
                 blockingLoop.execute(this::lookUpSinkPartitions);
@@ -104,13 +151,16 @@ public final class PartitionDiscovery {
         }
     }
 
-    /** Returns {@code registration} with the new partitions, or null if none is new. */
+    /** Returns {@code registration} with the new partitions and boundaries, or null if none is new. */
     ControlMessage.@Nullable WorkerRegistration extendRegistration(ControlMessage.WorkerRegistration registration) {
-        return extendedPositions == null && extendedCounts == null
+        Map<String, List<PartitionBoundary>> boundaries = new TreeMap<>(registration.boundaries());
+        boundaries.putAll(foundBoundaries);
+        return extendedPositions == null && extendedCounts == null && boundaries.equals(registration.boundaries())
                 ? null
                 : registration.withPartitions(
                         Objects.requireNonNullElse(extendedPositions, registration.startPositions()),
-                        Objects.requireNonNullElse(extendedCounts, registration.sinkPartitionCounts()));
+                        Objects.requireNonNullElse(extendedCounts, registration.sinkPartitionCounts()),
+                        boundaries);
     }
 
     void close() {
@@ -134,10 +184,22 @@ public final class PartitionDiscovery {
     /** Runs on the blocking loop. */
     private void lookUpSourcePartitions() {
         List<SourcePosition> positions = new ArrayList<>();
+        Map<String, List<PartitionBoundary>> boundaries = new TreeMap<>();
         for (Operation.Read<?> read : context.job().discoveryGraph().getOperations(Operation.Read.class)) {
-            runLookup(() -> positions.addAll(discoverPartitions(read)));
+            runLookup(() -> {
+                List<SourcePosition> found = discoverPartitions(read);
+                // Partitions that are registered without their boundary would start a merge.
+                if (found.size() > inspectedCounts.computeIfAbsent(read.name(), this::countInitialPartitions)) {
+                    boundaries.put(read.name(), discoverBoundaries(read, found));
+                    inspectedCounts.put(read.name(), found.size());
+                }
+                positions.addAll(found);
+            });
         }
-        mainLoop.execute(() -> handlePositions(positions));
+        mainLoop.execute(() -> {
+            foundBoundaries.putAll(boundaries);
+            handlePositions(positions);
+        });
     }
 
     private static void runLookup(Runnable lookup) {

@@ -4,18 +4,20 @@ import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
-import io.keylane.protocol.message.ControlMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 
 /**
  * A job that is ready to run on one worker.
@@ -24,6 +26,7 @@ import java.util.UUID;
  * @param discoveryGraph a graph that no task uses, whose sources and sinks discover partitions
  * @param startPositions each source partition, at the offset where a new job starts
  * @param keyMovements by source
+ * @param boundaries by source
  */
 public record PreparedJob(
         String name,
@@ -32,7 +35,8 @@ public record PreparedJob(
         JobGraph discoveryGraph,
         List<SourcePosition> startPositions,
         Map<String, Integer> sinkPartitionCounts,
-        Map<String, KeyMovement> keyMovements) {
+        Map<String, KeyMovement> keyMovements,
+        Map<String, List<PartitionBoundary>> boundaries) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
         if (taskCount < 1) {
@@ -45,7 +49,9 @@ public record PreparedJob(
         JobGraph discoveryGraph = JobGraph.buildGraph(job, arguments);
         List<SourcePosition> startPositions = PartitionDiscovery.discoverPartitions(discoveryGraph);
         Map<String, KeyMovement> keyMovements = new TreeMap<>();
+        Map<String, List<PartitionBoundary>> boundaries = new TreeMap<>();
         for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
+            boundaries.put(read.name(), PartitionDiscovery.discoverBoundaries(read, startPositions));
             keyMovements.put(read.name(), read.source().discoverKeyMovement());
         }
         graphs.forEach(PreparedJob::openSinks);
@@ -57,12 +63,20 @@ public record PreparedJob(
                 discoveryGraph,
                 startPositions,
                 PartitionDiscovery.discoverSinkPartitions(discoveryGraph),
-                keyMovements);
+                keyMovements,
+                boundaries);
     }
 
     public PreparedJob withName(String newName) {
         return new PreparedJob(
-                newName, sharedArguments, graphs, discoveryGraph, startPositions, sinkPartitionCounts, keyMovements);
+                newName,
+                sharedArguments,
+                graphs,
+                discoveryGraph,
+                startPositions,
+                sinkPartitionCounts,
+                keyMovements,
+                boundaries);
     }
 
     List<StateSchema> describeSchemas() {
@@ -103,20 +117,15 @@ public record PreparedJob(
                 .toList();
     }
 
-    /** Returns the alignments of the sources that use one, by name. No task may be running. */
-    Map<String, AlignmentTracker> alignSources(ControlMessage.Assignment assignment) {
-        Map<String, AlignmentTracker> alignments = new TreeMap<>();
-        listSources(KeyMovement.ON_ADDITION)
-                .forEach(source -> alignments.put(source, AlignmentTracker.forSource(source, assignment)));
+    /** Passes an alignment to each source whose keys move. No task may be running. */
+    void alignSources(Function<String, ReaderAlignment> getAlignment) {
         for (JobGraph graph : graphs) {
             for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
-                AlignmentTracker alignment = alignments.get(read.name());
-                if (alignment != null) {
-                    read.source().setAlignment(alignment);
+                if (keyMovements.get(read.name()) != KeyMovement.NEVER) {
+                    read.source().setAlignment(getAlignment.apply(read.name()));
                 }
             }
         }
-        return alignments;
     }
 
     boolean hasSink() {

@@ -110,7 +110,8 @@ public final class Worker implements MessageHandler {
                 job.listSources(KeyMovement.ON_ADDITION),
                 job.listSources(KeyMovement.POSSIBLY_MOVED),
                 false,
-                job.listSequentialSources());
+                job.listSequentialSources(),
+                job.boundaries());
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
@@ -314,7 +315,7 @@ public final class Worker implements MessageHandler {
         }
         discoveryLoop = discoveryLoop == null ? context.environment().createLoop("discovery") : discoveryLoop;
         discovery = new PartitionDiscovery(context, discoveryLoop, assignment, workerIndex == 0);
-        discovery.scheduleLookup();
+        discovery.start();
     }
 
     private void startWarmUp(ControlMessage.Assignment assignment) {

@@ -3,11 +3,13 @@ package io.keylane.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.ReplayMarks;
+import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Failure;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -253,6 +256,10 @@ final class TaskCluster {
                 eventTime,
                 Map.of(),
                 List.of(),
-                formerPartitionCounts);
+                formerPartitionCounts,
+                formerPartitionCounts.keySet().stream()
+                        .collect(Collectors.toMap(
+                                source -> source,
+                                source -> new AlignmentPlan(List.of(), true, MergeProgress.INITIAL))));
     }
 }

@@ -2,11 +2,12 @@ package io.keylane.engine.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.protocol.AlignmentPlan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AlignmentTrackerTest {
-    private final AlignmentTracker tracker = new AlignmentTracker(List.of(2, 3));
+    private final AlignmentTracker tracker = new AlignmentTracker(List.of(2, 3), AlignmentPlan.NONE);
 
     @Test
     void reportsFinishOnlyAfterLaterCheckpoint() {

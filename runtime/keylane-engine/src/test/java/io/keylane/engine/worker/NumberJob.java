@@ -5,6 +5,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Sink;
@@ -31,6 +32,11 @@ final class NumberJob implements Job {
     int openReaderCount;
     int partitionCount = 1;
     boolean isDiscoveryFailing;
+
+    /** Null while their lookup fails. */
+    List<PartitionBoundary> boundaries = List.of();
+
+    List<PartitionOffset> openedPartitions;
     boolean isSinkDiscoveryFailing;
 
     /** That of the worker whose tasks started last. */
@@ -115,6 +121,14 @@ final class NumberJob implements Job {
         }
 
         @Override
+        public List<PartitionBoundary> discoverBoundaries(String identity, int count) {
+            if (boundaries == null) {
+                throw new ConnectorException("Planned failure");
+            }
+            return boundaries;
+        }
+
+        @Override
         public KeyMovement discoverKeyMovement() {
             return KeyMovement.ON_ADDITION;
         }
@@ -127,6 +141,7 @@ final class NumberJob implements Job {
         @Override
         public SourceReader<Long> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
             wakeUps.add(wakeUp);
+            openedPartitions = partitions;
             openReaderCount++;
             return new SourceReader<>() {
                 private long offset = partitions.get(0).offset();

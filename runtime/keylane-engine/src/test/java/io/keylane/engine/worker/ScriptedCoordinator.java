@@ -1,5 +1,8 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.connector.MergeProgress;
+import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
@@ -10,6 +13,7 @@ import io.keylane.protocol.testing.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Answers each report with the assignment and the directive that a test has set. It decides nothing by itself. */
 final class ScriptedCoordinator implements MessageHandler {
@@ -20,6 +24,9 @@ final class ScriptedCoordinator implements MessageHandler {
     CheckpointId completed = CheckpointId.INITIAL;
     boolean isStopping;
     long historyId;
+
+    /** If not null, task 0 also gets a second partition, which begins at this boundary. */
+    PartitionBoundary boundary;
 
     private final SimulatedNode node;
     private SourcePosition position;
@@ -54,14 +61,20 @@ final class ScriptedCoordinator implements MessageHandler {
                 workers,
                 template.keyGroupOwners(),
                 template.keyGroupWatermarks(),
-                List.of(new ControlMessage.AssignedPartition(position, 0)),
+                Stream.of(position, new SourcePosition("input", 1, "topic", 0, Long.MIN_VALUE))
+                        .limit(boundary == null ? 1 : 2)
+                        .map(start -> new ControlMessage.AssignedPartition(start, 0))
+                        .toList(),
                 new StateCatalog(registrations.get("worker-0").schemas()),
                 template.placement(),
                 template.takeover(),
                 template.eventTime(),
                 Map.of(),
                 List.of(),
-                Map.of());
+                boundary == null ? Map.of() : Map.of("input", List.of(1)),
+                boundary == null
+                        ? Map.of()
+                        : Map.of("input", new AlignmentPlan(List.of(boundary), false, MergeProgress.INITIAL)));
         triggeredEpoch = completed.epoch();
     }
 

@@ -40,6 +40,7 @@ public final class TestAssignments {
                 EventTimeState.INITIAL,
                 Map.of(),
                 List.of(),
+                Map.of(),
                 Map.of());
     }
 }

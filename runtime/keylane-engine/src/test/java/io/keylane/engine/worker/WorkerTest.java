@@ -2,6 +2,8 @@ package io.keylane.engine.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.client.FakeStorageNode;
 import io.keylane.engine.exchange.ExchangeSettings;
@@ -365,6 +367,42 @@ class WorkerTest {
 
         assertThat(coordinator.registrations.values())
                 .anyMatch(registration -> registration.startPositions().size() == 2);
+    }
+
+    @Test
+    void registersAddedPartitionsOnlyWithTheirBoundaries() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        job.partitionCount = 2;
+        job.boundaries = null;
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(coordinator.registrations.get("worker-0").startPositions()).hasSize(1);
+
+        job.boundaries = List.of(new PartitionBoundary(List.of(10L), 2));
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(coordinator.registrations.get("worker-0").startPositions()).hasSize(2);
+        assertThat(coordinator.registrations.get("worker-0").boundaries()).containsEntry("input", job.boundaries);
+    }
+
+    @Test
+    void checkpointsPartitionBeyondBoundaryWithoutReadingIt() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.boundary = new PartitionBoundary(List.of(10L), 2);
+        job.boundaries = List.of(coordinator.boundary);
+        job.partitionCount = 2;
+        coordinator.startAttempt(2);
+        job.appendRecords(10);
+        cluster.runFor(Duration.ofSeconds(1));
+        coordinator.triggeredEpoch++;
+        cluster.runUntil(coordinator::isTriggeredEpochAcknowledged, SETTLE_TIME);
+
+        assertThat(job.openedPartitions).map(PartitionOffset::partition).containsExactly(0);
+        assertThat(job.alignment.getPartitionCounts()).containsExactly(1);
+        assertThat(job.alignment.getOffsetLimit(0)).isEqualTo(10);
+        assertThat(getReport(0).acknowledgments().get(0).positions())
+                .map(SourcePosition::offset)
+                .containsExactly(10L, 0L);
+        assertThat(coordinator.registrations.get("worker-1").boundaries()).containsEntry("input", job.boundaries);
     }
 
     private void startCluster(long seed, WorkerSettings settings) {

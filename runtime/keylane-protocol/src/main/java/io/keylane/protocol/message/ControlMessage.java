@@ -1,5 +1,8 @@
 package io.keylane.protocol.message;
 
+import io.keylane.api.connector.MergeProgress;
+import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.EpochSummary;
@@ -44,6 +47,7 @@ public sealed interface ControlMessage extends Message {
      * @param possiblyMovedSources those of them whose keys may have moved within the input of a new job
      * @param hasHadAssignment whether the process has been part of an attempt, which an earlier leader may have started
      * @param sequentialSources those of which one task reads all partitions
+     * @param boundaries by source, its planned additions of partitions, ascending
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -58,7 +62,8 @@ public sealed interface ControlMessage extends Message {
             List<String> alignedSources,
             List<String> possiblyMovedSources,
             boolean hasHadAssignment,
-            List<String> sequentialSources)
+            List<String> sequentialSources,
+            Map<String, List<PartitionBoundary>> boundaries)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -66,18 +71,21 @@ public sealed interface ControlMessage extends Message {
                     .anyMatch(found -> found.getValue() > usedCounts.getOrDefault(found.getKey(), 0));
         }
 
-        /** Returns whether keys of {@code source} may have moved within its input, which now has {@code partitionCount} partitions. */
-        public boolean mayHaveMovedKeys(String source, long partitionCount) {
-            return possiblyMovedSources.contains(source) || countPartitions(startPositions, source) < partitionCount;
+        /** Returns whether {@code source}, which now has {@code partitionCount} partitions, may have had an addition outside {@code planned}. */
+        public boolean mayHaveMovedKeys(String source, int partitionCount, List<PartitionBoundary> planned) {
+            int explainedCount = SourcePosition.countPartitions(startPositions, source);
+            for (PartitionBoundary boundary : planned) {
+                if (boundary.getFormerPartitionCount() <= explainedCount) {
+                    explainedCount = Math.max(explainedCount, boundary.newPartitionCount());
+                }
+            }
+            return possiblyMovedSources.contains(source) || explainedCount < partitionCount;
         }
 
-        private static long countPartitions(List<SourcePosition> positions, String source) {
-            return positions.stream()
-                    .filter(position -> position.source().equals(source))
-                    .count();
-        }
-
-        public WorkerRegistration withPartitions(List<SourcePosition> positions, Map<String, Integer> counts) {
+        public WorkerRegistration withPartitions(
+                List<SourcePosition> positions,
+                Map<String, Integer> counts,
+                Map<String, List<PartitionBoundary>> newBoundaries) {
             return new WorkerRegistration(
                     endpoint,
                     incarnation,
@@ -90,10 +98,14 @@ public sealed interface ControlMessage extends Message {
                     counts,
                     alignedSources,
                     alignedSources.stream()
-                            .filter(source -> mayHaveMovedKeys(source, countPartitions(positions, source)))
+                            .filter(source -> mayHaveMovedKeys(
+                                    source,
+                                    SourcePosition.countPartitions(positions, source),
+                                    newBoundaries.getOrDefault(source, List.of())))
                             .toList(),
                     hasHadAssignment,
-                    sequentialSources);
+                    sequentialSources,
+                    newBoundaries);
         }
 
         public WorkerRegistration withAssignment() {
@@ -110,7 +122,8 @@ public sealed interface ControlMessage extends Message {
                     alignedSources,
                     possiblyMovedSources,
                     true,
-                    sequentialSources);
+                    sequentialSources,
+                    boundaries);
         }
     }
 
@@ -172,7 +185,7 @@ public sealed interface ControlMessage extends Message {
             EpochSummary summary) {}
 
     /** See {@link io.keylane.api.connector.ReaderAlignment}. */
-    record AlignmentReport(boolean isFinished) {}
+    record AlignmentReport(boolean isFinished, @Nullable MergeProgress mergeProgress, boolean hasBacklog) {}
 
     /**
      * The heartbeat of a worker.
@@ -276,8 +289,8 @@ public sealed interface ControlMessage extends Message {
      * @param keyGroupOwners the task of each key group; tasks are numbered from 0 and each owns at least one
      * @param keyGroupWatermarks the effective watermark of each key group at {@code parent}
      * @param sinkPartitionCounts by target; all tasks use the same, so a key changes its partition only between attempts
-     * @param formerPartitionCounts by source, its counts before the additions that its readers may not have passed, ascending; one
-     *     task reads all partitions of such a source
+     * @param formerPartitionCounts by source, its counts before the additions that its readers may not have passed, ascending
+     * @param alignments how the attempt reads those sources
      */
     record Assignment(
             int jobId,
@@ -294,8 +307,13 @@ public sealed interface ControlMessage extends Message {
             EventTimeState eventTime,
             Map<String, Integer> sinkPartitionCounts,
             List<SkippedRecord> skippedRecords,
-            Map<String, List<Integer>> formerPartitionCounts)
+            Map<String, List<Integer>> formerPartitionCounts,
+            Map<String, AlignmentPlan> alignments)
             implements ControlMessage {
+        public AlignmentPlan getAlignment(String source) {
+            return alignments.getOrDefault(source, AlignmentPlan.NONE);
+        }
+
         public Assignment withDiscardedInstanceIds(List<String> instanceIds) {
             return new Assignment(
                     jobId,
@@ -317,7 +335,8 @@ public sealed interface ControlMessage extends Message {
                     eventTime,
                     sinkPartitionCounts,
                     skippedRecords,
-                    formerPartitionCounts);
+                    formerPartitionCounts,
+                    alignments);
         }
     }
 

@@ -11,6 +11,7 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StreamPosition;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.runtime.EventLoop;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -263,9 +265,11 @@ public final class CheckpointTracker {
     }
 
     public boolean isAlignmentFinished(String source) {
-        return workers.stream()
-                .map(worker -> worker.alignments.get(source))
-                .anyMatch(report -> report != null && report.isFinished());
+        return streamAlignmentReports(source).anyMatch(ControlMessage.AlignmentReport::isFinished);
+    }
+
+    public Stream<ControlMessage.AlignmentReport> streamAlignmentReports(String source) {
+        return workers.stream().flatMap(worker -> Stream.ofNullable(worker.alignments.get(source)));
     }
 
     public List<StreamPosition> getStreamPositions() {

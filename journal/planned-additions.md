@@ -1,0 +1,50 @@
+# Planned additions of input partitions
+
+## Problem
+
+After any addition, [one task merged the topic](bugs/eventtime-1-moved-keys.md) for at least 5.5 minutes, at 24,000 to 36,000 records/s. At 2 million events/s, that is a backlog of
+hours, by calculation. The merge also depends on timestamps, and seven cases lose their order.
+
+## Decision
+
+Producers pause, and `keylane add-partitions` stores the end offsets as a boundary. An attempt reads up to the first boundary that its parent checkpoint does not cover. The
+coordinator starts the next one when a completed checkpoint covers all its offsets. That condition needs no report, clock or common epoch.
+
+**The pause is necessary.** While two producers use different counts, a key can go from partition P to Q and back. No single set of offsets then separates the counts, and only
+timestamps could order the key. `--prompt` moves the JVM's start, the permission check and the topic's creation before the pause.
+
+| Where the boundary is stored | Result |
+|---|---|
+| The coordinators' log | A savepoint from before the addition, an import into another cluster and a new job would lack it. Each job of the topic would need the command. |
+| A marker record in each partition | Other consumers would read it, and a new partition's reader could not tell a missing marker from a late one. |
+| A consumer group's offsets | They expire after seven days. |
+| **A compacted topic, keyed by topic id** | Chosen. Savepoints and exports do not change. It costs one permission, and one metadata request when a worker starts. |
+
+Only the last was built.
+
+**Two entries.** With one entry before `CreatePartitions`, a crashed command would leave offsets that a later, unplanned addition makes wrong. With one after it, a worker
+that sees the partitions first would start a merge. So the command proposes, adds, checks that no record lies beyond the offsets, and confirms. A worker waits for a proposal only while
+that check could still pass, so an abandoned one blocks nothing once producers write. The check ignores transaction markers, which brokers write after a commit has returned.
+
+**Former counts stay until their boundary is covered.** A job that loses the topic or its permission then merges, instead of reading in any order. An unplanned addition before a boundary is merged only up
+to it, and one after it only from there.
+
+**Partitions beyond the boundary are assigned, but not opened.** Omitting them would lose a new job's start offsets. Opening them would hold the watermark for the whole backlog.
+
+**A wrapper** that did not forward `discoverKeyMovement` silently disabled all ordering. An abstract method would break each custom source, so `KafkaSource.openReader` instead refuses to
+read without an alignment. A wrapper that omits only `discoverBoundaries` merges.
+
+## A new job with a custom partitioner
+
+Such a job always merged, because only a default partitioner could rule an addition out. `setFormerPartitionCounts` now declares the history. Trusting an undeclared topic would reverse
+keys in known-9's case of an addition before the first start. So the sample stays, and for other partitioners it looks for evidence of an addition: a key in two partitions, or an empty or late last partition.
+It can miss one, which the former merge covered: for example, after retention has trimmed the last partition, if no sampled key has moved. The declaration is exact.
+
+## What failed
+
+The first readers never reached the boundary. They still withheld each record that was fetched after an unread partition had appeared, which before a boundary is the whole backlog.
+
+## Tests
+
+`PartitionAdditionTest` (the command's crashes, transactions, readers, samples), `AlignmentTest` (attempts), `WorkerTest.registersAddedPartitionsOnlyWithTheirBoundaries`, and
+`AddedPartitionIT.keepsOrderThroughPlannedAdditionsAfterSavepoint`, whose timestamps decrease at each addition.

@@ -1,0 +1,49 @@
+package io.keylane.protocol;
+
+import io.keylane.api.connector.MergeProgress;
+import io.keylane.api.connector.PartitionBoundary;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How one attempt reads a source that has added partitions ahead. Savepoints omit it: the source reports its boundaries again.
+ *
+ * @param boundaries those that the parent checkpoint does not cover, ascending; the attempt reads up to the first
+ * @param isMerged whether an unplanned addition precedes that boundary, so that one task reads all partitions
+ */
+public record AlignmentPlan(List<PartitionBoundary> boundaries, boolean isMerged, MergeProgress mergeProgress) {
+    public static final AlignmentPlan NONE = new AlignmentPlan(List.of(), false, MergeProgress.INITIAL);
+
+    /** Returns how many offsets of {@code source} lie between {@code positions} and {@code endOffsets}, which are by partition. */
+    public static long countRemainingOffsets(String source, List<SourcePosition> positions, List<Long> endOffsets) {
+        long[] remainingCounts = endOffsets.stream().mapToLong(Long::longValue).toArray();
+        for (SourcePosition position : positions) {
+            int partition = position.partition();
+            if (position.source().equals(source) && partition < remainingCounts.length) {
+                remainingCounts[partition] =
+                        position.hasEnded() ? 0 : Math.max(0, endOffsets.get(partition) - position.offset());
+            }
+        }
+        return Arrays.stream(remainingCounts).sum();
+    }
+
+    /** Returns how many of the source's {@code partitionCount} partitions the attempt reads. */
+    public int countReadPartitions(int partitionCount) {
+        return boundaries.isEmpty() ? partitionCount : boundaries.get(0).getFormerPartitionCount();
+    }
+
+    /** A partition that begins beyond the boundary is not read, and does not hold back the watermark. */
+    public boolean readsPartition(int partition) {
+        return partition < countReadPartitions(Integer.MAX_VALUE);
+    }
+
+    public long getOffsetLimit(int partition) {
+        return boundaries.isEmpty()
+                ? Long.MAX_VALUE
+                : boundaries.get(0).offsets().get(partition);
+    }
+
+    public AlignmentPlan withMergeProgress(MergeProgress progress) {
+        return new AlignmentPlan(boundaries, isMerged, progress);
+    }
+}
