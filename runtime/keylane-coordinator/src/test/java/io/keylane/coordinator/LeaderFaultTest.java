@@ -140,7 +140,7 @@ final class LeaderFaultTest {
         cluster.log.setConditions(SimulatedLog.Conditions.UNRELIABLE);
         Set<CheckpointId> completed = new HashSet<>(Set.of(CheckpointId.INITIAL));
         cluster.log.addCommitObserver(command -> {
-            assertThat(cluster.getJob().lifecycle().phase()).isNotEqualTo(Lifecycle.Phase.LOG_LOST);
+            assertThat(cluster.getJob().lifecycle()).isNotInstanceOf(Lifecycle.LogLost.class);
             completed.add(cluster.getJob().getCompleted());
         });
         Map<Integer, CheckpointId> parents = new HashMap<>();

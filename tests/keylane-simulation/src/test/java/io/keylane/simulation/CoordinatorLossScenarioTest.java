@@ -183,7 +183,7 @@ final class CoordinatorLossScenarioTest {
         cluster.startCoordinators();
         appendRecords();
 
-        assertThat(cluster.getJobRecord().lifecycle().phase()).isEqualTo(Lifecycle.Phase.STOPPED);
+        assertThat(cluster.getJobRecord().lifecycle()).isInstanceOf(Lifecycle.Stopped.class);
         assertThat(cluster.getOutputs()).hasSize(20);
         cluster.startWorker("worker-0", WORKER);
         assertJobContinues();
@@ -215,8 +215,7 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
 
         assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() ->
-                        assertThat(cluster.getJobRecord().lifecycle().phase()).isEqualTo(Lifecycle.Phase.STOPPED));
+                .isThrownBy(() -> assertThat(cluster.getJobRecord().lifecycle()).isInstanceOf(Lifecycle.Stopped.class));
     }
 
     /** Expected to fail: clients find the leader through its status, so that route does not wait for a backup. */

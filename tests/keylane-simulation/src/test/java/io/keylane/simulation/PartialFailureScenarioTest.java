@@ -2,8 +2,8 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.coordinator.admin.Incident;
-import io.keylane.coordinator.admin.Incident.Cause;
+import io.keylane.coordinator.state.StoredIncident;
+import io.keylane.coordinator.state.StoredIncident.Cause;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.WorkerHost;
 import java.time.Duration;
@@ -98,7 +98,7 @@ class PartialFailureScenarioTest extends Scenario {
         runAndMeasureGaps(Duration.ofSeconds(8));
 
         assertThat(cluster.getLog().getLeaderName()).isNotEqualTo(leaderName);
-        assertThat(listIncidents()).extracting(Incident::cause).containsExactly(Cause.LEADER_CHANGED);
+        assertThat(listIncidents()).extracting(StoredIncident::cause).containsExactly(Cause.LEADER_CHANGED);
         assertThat(longestGap).isLessThan(MAX_GAP);
     }
 
@@ -160,7 +160,7 @@ class PartialFailureScenarioTest extends Scenario {
         assertThat(getAttempt() - attempt).isLessThanOrEqualTo(6);
         assertThat(listIncidents())
                 .filteredOn(incident -> incident.cause() == Cause.WORKER_LOST)
-                .extracting(Incident::readmissionDelayMillis)
+                .extracting(StoredIncident::readmissionDelayMillis)
                 .containsExactly(0L, 15_000L, 45_000L);
         cluster.waitUntil(() -> listMembers().equals(WORKERS), "the worker has rejoined");
     }
@@ -282,7 +282,7 @@ class PartialFailureScenarioTest extends Scenario {
                 .toList();
     }
 
-    private List<Incident> listIncidents() {
+    private List<StoredIncident> listIncidents() {
         return cluster.getLog()
                 .getCommittedState()
                 .getIncidents(cluster.getJobRecord().name())

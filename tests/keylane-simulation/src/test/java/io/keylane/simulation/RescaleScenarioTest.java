@@ -44,7 +44,7 @@ class RescaleScenarioTest extends Scenario {
         runWithInput(Duration.ofSeconds(1));
         cluster.getWorkers().forEach(worker -> worker.terminate(() -> {}));
         runWithInputUntil(() -> cluster.getWorkers().stream().noneMatch(Host::isRunning));
-        assertThat(cluster.getJobRecord().lifecycle().phase()).isEqualTo(Lifecycle.Phase.STOPPED);
+        assertThat(cluster.getJobRecord().lifecycle()).isInstanceOf(Lifecycle.Stopped.class);
 
         cluster.startHosts();
         cluster.waitUntilCaughtUp();

@@ -23,19 +23,6 @@ public record CheckpointSummary(
         List<SourceOffset> sourceOffsets,
         String declineReason) {
 
-    public CheckpointSummary withSourceOffsets(List<SourceOffset> offsets) {
-        return new CheckpointSummary(
-                identifier,
-                attempt,
-                epoch,
-                outcome,
-                durationMillis,
-                triggerEpochMillis,
-                completionEpochMillis,
-                offsets,
-                declineReason);
-    }
-
     /** An epoch that was committed only as the ancestor of a later checkpoint, within its timeout, is not listed. */
     public enum Outcome {
         COMPLETED,

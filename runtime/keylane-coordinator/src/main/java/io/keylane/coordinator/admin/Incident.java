@@ -19,7 +19,6 @@ public record Incident(
         long outputGapMillis) {
     public static final long UNFINISHED_GAP = -1;
 
-    /** The ordinals are stored. */
     public enum Cause {
         WORKER_LOST,
         WORKER_SLOW,
@@ -32,9 +31,5 @@ public record Incident(
         COORDINATOR_LOST,
         /** A worker that would otherwise count as lost has left on request. */
         WORKER_LEFT
-    }
-
-    public Incident withOutputGap(long gapMillis) {
-        return new Incident(node, cause, description, epochMillis, readmissionDelayMillis, gapMillis);
     }
 }

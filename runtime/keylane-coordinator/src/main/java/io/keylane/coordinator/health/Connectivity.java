@@ -1,6 +1,6 @@
 package io.keylane.coordinator.health;
 
-import io.keylane.coordinator.admin.Incident;
+import io.keylane.coordinator.state.StoredIncident;
 import io.keylane.protocol.Placement;
 import java.util.Collections;
 import java.util.Comparator;
@@ -52,10 +52,10 @@ public final class Connectivity {
     private static @Nullable Symptom findOwnSymptom(
             WorkerView worker, String leaderName, Placement placement, Predicate<String> availableStorage) {
         if (!worker.connectorOutage().isEmpty()) {
-            return new Symptom(Incident.Cause.CONNECTOR_UNREACHABLE, "reports: " + worker.connectorOutage());
+            return new Symptom(StoredIncident.Cause.CONNECTOR_UNREACHABLE, "reports: " + worker.connectorOutage());
         } else if (worker.unreachableNodes().contains(leaderName)) {
             return new Symptom(
-                    Incident.Cause.LEADER_UNREACHABLE, "does not hear the leader '%s'".formatted(leaderName));
+                    StoredIncident.Cause.LEADER_UNREACHABLE, "does not hear the leader '%s'".formatted(leaderName));
         }
         List<String> missing =
                 worker.unreachableNodes().stream().filter(availableStorage).toList();
@@ -69,7 +69,7 @@ public final class Connectivity {
                             && availableCount - missingCount < Placement.WRITE_QUORUM;
                 });
         return lacksQuorum
-                ? new Symptom(Incident.Cause.STORAGE_UNREACHABLE, "cannot reach the storage nodes " + missing)
+                ? new Symptom(StoredIncident.Cause.STORAGE_UNREACHABLE, "cannot reach the storage nodes " + missing)
                 : null;
     }
 
@@ -115,7 +115,8 @@ public final class Connectivity {
             symptoms.put(
                     name,
                     new Symptom(
-                            Incident.Cause.PEER_UNREACHABLE, "cannot reach the workers " + brokenLinks.remove(name)));
+                            StoredIncident.Cause.PEER_UNREACHABLE,
+                            "cannot reach the workers " + brokenLinks.remove(name)));
             brokenLinks.values().removeIf(peers -> peers.remove(name) && peers.isEmpty());
         }
     }

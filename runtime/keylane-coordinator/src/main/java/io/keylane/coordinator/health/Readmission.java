@@ -1,6 +1,6 @@
 package io.keylane.coordinator.health;
 
-import io.keylane.coordinator.admin.Incident;
+import io.keylane.coordinator.state.StoredIncident;
 import org.jspecify.annotations.Nullable;
 
 /** The growing delay before a failed worker gets tasks again. It derives from replicated incidents alone. */
@@ -18,25 +18,25 @@ public final class Readmission {
     private Readmission() {}
 
     /** {@code previous} is the worker's last incident. */
-    public static Incident createIncident(
-            String workerName, Symptom symptom, @Nullable Incident previous, long nowMillis) {
-        long delayMillis = symptom.cause() == Incident.Cause.WORKER_SLOW ? FIRST_DELAY_MILLIS : 0;
-        long stableMillis = symptom.cause() == Incident.Cause.WORKER_SLOW ? SLOW_STABLE_MILLIS : STABLE_MILLIS;
+    public static StoredIncident createIncident(
+            String workerName, Symptom symptom, @Nullable StoredIncident previous, long nowMillis) {
+        long delayMillis = symptom.cause() == StoredIncident.Cause.WORKER_SLOW ? FIRST_DELAY_MILLIS : 0;
+        long stableMillis = symptom.cause() == StoredIncident.Cause.WORKER_SLOW ? SLOW_STABLE_MILLIS : STABLE_MILLIS;
         if (previous != null && getAgeMillis(previous, nowMillis) < previous.readmissionDelayMillis() + stableMillis) {
             delayMillis = Math.min(
                     MAX_DELAY_MILLIS, Math.max(FIRST_DELAY_MILLIS, GROWTH_FACTOR * previous.readmissionDelayMillis()));
         }
-        return new Incident(
+        return new StoredIncident(
                 workerName,
                 symptom.cause(),
                 "worker '%s' %s".formatted(workerName, symptom.description()),
                 nowMillis,
                 delayMillis,
-                Incident.UNFINISHED_GAP);
+                StoredIncident.UNFINISHED_GAP);
     }
 
     /** Returns the symptom of a worker whose delay after {@code incident} has not ended, or null. */
-    public static @Nullable Symptom findDelay(Incident incident, long nowMillis) {
+    public static @Nullable Symptom findDelay(StoredIncident incident, long nowMillis) {
         long remainingMillis = incident.readmissionDelayMillis() - getAgeMillis(incident, nowMillis);
         return remainingMillis <= 0
                 ? null
@@ -44,7 +44,7 @@ public final class Readmission {
     }
 
     /** A clock that was set back far must not extend a delay. */
-    private static long getAgeMillis(Incident incident, long nowMillis) {
+    private static long getAgeMillis(StoredIncident incident, long nowMillis) {
         return Math.abs(nowMillis - incident.epochMillis());
     }
 }

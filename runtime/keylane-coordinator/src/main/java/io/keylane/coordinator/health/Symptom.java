@@ -1,6 +1,6 @@
 package io.keylane.coordinator.health;
 
-import io.keylane.coordinator.admin.Incident;
+import io.keylane.coordinator.state.StoredIncident;
 
 /** Why a worker should have no tasks. {@code description} continues a sentence that starts with the worker's name. */
-public record Symptom(Incident.Cause cause, String description) {}
+public record Symptom(StoredIncident.Cause cause, String description) {}

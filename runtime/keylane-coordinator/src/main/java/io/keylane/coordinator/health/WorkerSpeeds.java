@@ -1,6 +1,6 @@
 package io.keylane.coordinator.health;
 
-import io.keylane.coordinator.admin.Incident;
+import io.keylane.coordinator.state.StoredIncident;
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import java.util.Locale;
 import java.util.Map;
@@ -73,7 +73,7 @@ public final class WorkerSpeeds {
 
     private static Symptom describeSlowness(ProcessorSample sample, double speedRatio) {
         return new Symptom(
-                Incident.Cause.WORKER_SLOW,
+                StoredIncident.Cause.WORKER_SLOW,
                 String.format(
                         Locale.ROOT,
                         "runs at %.0f%% of the others' speed: it gets %.2f cores, and is paused %.0f%% of the time",

@@ -1,8 +1,6 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.api.connector.MergeProgress;
-import io.keylane.coordinator.admin.CheckpointSummary;
-import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
@@ -16,6 +14,7 @@ import io.keylane.coordinator.state.Change.HaltJob;
 import io.keylane.coordinator.state.Change.StartAttempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.coordinator.state.StoredIncident;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
@@ -102,16 +101,26 @@ final class AttemptScheduler {
     @Nullable
     HaltJob planFailure(JobRecord job, CheckpointTracker tracker) {
         Failure failure = tracker.findFailure();
-        Lifecycle.Phase phase = job.lifecycle().phase();
+
         if (failure == null
-                || !(job.lifecycle().isActive() || (failure.isFatal() && phase == Lifecycle.Phase.BACKING_OFF))) {
+                || !(job.lifecycle().isActive()
+                        || (failure.isFatal() && job.lifecycle() instanceof Lifecycle.BackingOff))) {
             return null;
         }
-        return createHalt(
-                job, tracker, failure.isFatal() ? Lifecycle.Phase.FAILED : Lifecycle.Phase.BACKING_OFF, failure);
+        return createFailureHalt(job, tracker, failure);
     }
 
-    HaltJob createHalt(JobRecord job, CheckpointTracker tracker, Lifecycle.Phase phase, @Nullable Failure failure) {
+    HaltJob createFailureHalt(JobRecord job, CheckpointTracker tracker, Failure failure) {
+        int failureCount = getRecentFailureCount(job) + 1;
+        return new HaltJob(
+                failure.isFatal()
+                        ? new Lifecycle.Failed(failure, failureCount, listFormerWorkers(job))
+                        : new Lifecycle.BackingOff(failure, failureCount),
+                tracker.declineAll(job, "The attempt failed: " + StatusReporter.getFirstLine(failure.maskMessage())),
+                tracker.getStreamPositions());
+    }
+
+    Lifecycle.FormerWorkers listFormerWorkers(JobRecord job) {
         // The waiting successors of leaving workers, such as those with a new graph, resume the job. So may excluded
         // workers.
         boolean isAbandoned = rescaling.isJobAbandoned(job);
@@ -126,15 +135,7 @@ final class AttemptScheduler {
                                 .mapToLong(session -> session.incarnation))
                 .distinct()
                 .toArray();
-        int failureCount = failure == null ? 0 : getRecentFailureCount(job) + 1;
-        // After a lost log, the workers' epochs are not related to this log's.
-        List<CheckpointSummary> declined = failure == null || phase == Lifecycle.Phase.LOG_LOST
-                ? List.of()
-                : tracker.declineAll(job, "The attempt failed: " + StatusReporter.getFirstLine(failure.maskMessage()));
-        return new HaltJob(
-                new Lifecycle(phase, failure, failureCount, knownIncarnations, !awaitsExcludedWorker),
-                declined,
-                tracker.getStreamPositions());
+        return new Lifecycle.FormerWorkers(knownIncarnations, !awaitsExcludedWorker);
     }
 
     /** Returns the start of the next attempt, a halt if its input was replaced, or null if none is due. */
@@ -154,7 +155,7 @@ final class AttemptScheduler {
         List<WorkerRegistration> registrations = getRegistrations(rescaling.selectWorkers(job));
         Failure replacedInput = AttemptPlanner.findReplacedInput(job, registrations);
         if (replacedInput != null) {
-            return createHalt(job, tracker, Lifecycle.Phase.FAILED, replacedInput);
+            return createFailureHalt(job, tracker, replacedInput);
         }
         return new StartAttempt(
                 AttemptPlanner.planAttempt(
@@ -248,13 +249,13 @@ final class AttemptScheduler {
             return workers.getEligible().stream().allMatch(session -> session.isKnownTo(job))
                     ? null
                     : "a new worker process resumes the job";
-        } else if (job.lifecycle().phase() == Lifecycle.Phase.BACKING_OFF) {
+        } else if (job.lifecycle() instanceof Lifecycle.BackingOff) {
             return context.clock.hasElapsed(phaseStartNanos, getBackoff(job)) ? "it failed" : null;
         } else if (job.attempt().workers().isEmpty()) {
             return "the job is new, or a command has changed its state";
         }
         return exclusions.listIncidents(job).stream()
-                .map(Incident::description)
+                .map(StoredIncident::description)
                 .findFirst()
                 .orElse(null);
     }

@@ -52,7 +52,7 @@ final class CommitLogger {
             LOG.warn(
                     "Job '{}' is {}{}",
                     job.name(),
-                    job.lifecycle().phase(),
+                    job.storedLifecycle().phase(),
                     failure == null ? "" : ": " + failure.message());
         }
     }

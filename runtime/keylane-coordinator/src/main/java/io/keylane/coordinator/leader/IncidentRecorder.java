@@ -1,6 +1,5 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.WorkerSession;
@@ -8,6 +7,7 @@ import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.RecordIncident;
 import io.keylane.coordinator.state.IncidentHistory;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredIncident;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,21 +28,21 @@ final class IncidentRecorder {
     }
 
     void recordLeaderChange() {
-        addIncident(context.environment.getEndpoint().name(), Incident.Cause.LEADER_CHANGED, describeElection());
+        addIncident(context.environment.getEndpoint().name(), StoredIncident.Cause.LEADER_CHANGED, describeElection());
     }
 
     /** Records a worker that has left on request, if its last incident or the next attempt would show it as lost. */
     void recordDeparture(WorkerSession session, JobRecord job) {
-        Incident last = context.state.getIncidents(job.name()).findOpenIncident(session.getName());
+        StoredIncident last = context.state.getIncidents(job.name()).findOpenIncident(session.getName());
         boolean isAwaited = session.isMemberOf(job) && !job.lifecycle().needsNewWorker();
-        if (isAwaited || (last != null && last.cause() == Incident.Cause.WORKER_LOST)) {
-            addIncident(new Incident(
+        if (isAwaited || (last != null && last.cause() == StoredIncident.Cause.WORKER_LOST)) {
+            addIncident(new StoredIncident(
                     session.getName(),
-                    Incident.Cause.WORKER_LEFT,
+                    StoredIncident.Cause.WORKER_LEFT,
                     "worker '%s' left on request".formatted(session.getName()),
                     context.environment.getEpochMillis(),
                     0,
-                    isAwaited ? Incident.UNFINISHED_GAP : 0));
+                    isAwaited ? StoredIncident.UNFINISHED_GAP : 0));
         }
     }
 
@@ -55,13 +55,13 @@ final class IncidentRecorder {
         IncidentHistory history = context.state.getIncidents(status.job());
         for (var node : status.storageNodes()) {
             if (node.shardCount() > 0 || node.describeFailure().isEmpty()) {
-                updateAvailability(history, node.name(), Incident.Cause.STORAGE_LOST, node.describeFailure());
+                updateAvailability(history, node.name(), StoredIncident.Cause.STORAGE_LOST, node.describeFailure());
             }
         }
         for (var node : status.coordinators()) {
             String failure =
                     node.isAlive() || node.isUnknown() ? "" : "coordinator '%s' is unreachable".formatted(node.name());
-            updateAvailability(history, node.name(), Incident.Cause.COORDINATOR_LOST, failure);
+            updateAvailability(history, node.name(), StoredIncident.Cause.COORDINATOR_LOST, failure);
         }
     }
 
@@ -77,16 +77,16 @@ final class IncidentRecorder {
             return;
         }
         long nowMillis = context.environment.getEpochMillis();
-        Incident last = context.state.getIncidents(jobName).outage();
+        StoredIncident last = context.state.getIncidents(jobName).outage();
         if (last == null) {
             if (!description.isEmpty()) {
-                addIncident(new Incident(
+                addIncident(new StoredIncident(
                         "",
-                        Incident.Cause.CONNECTOR_UNREACHABLE,
+                        StoredIncident.Cause.CONNECTOR_UNREACHABLE,
                         description,
                         nowMillis - outputAgeMillis,
                         0,
-                        Incident.UNFINISHED_GAP));
+                        StoredIncident.UNFINISHED_GAP));
             }
         } else if (description.isEmpty() && hasOutputResumed) {
             addIncident(last.withOutputGap(Math.max(0, nowMillis - outputAgeMillis - last.epochMillis())));
@@ -103,20 +103,21 @@ final class IncidentRecorder {
     }
 
     /** {@code failure} is empty for an available node. At its first call for a node, a leader relies on the history. */
-    private void updateAvailability(IncidentHistory history, String nodeName, Incident.Cause cause, String failure) {
-        Incident open = history.findOpenIncident(nodeName);
+    private void updateAvailability(
+            IncidentHistory history, String nodeName, StoredIncident.Cause cause, String failure) {
+        StoredIncident open = history.findOpenIncident(nodeName);
         Boolean observed = availabilityByNode.put(nodeName, failure.isEmpty());
         boolean wasAvailable = observed == null ? open == null || open.cause() != cause : observed;
         if (failure.isEmpty() && !wasAvailable) {
             pendingChanges.add(new Change.RecordReturn(nodeName));
         } else if (!failure.isEmpty() && wasAvailable) {
             // A node that is down at a leader's first look is dated from the election.
-            Incident election = observed == null
+            StoredIncident election = observed == null
                     ? history.findLastIncident(context.environment.getEndpoint().name())
                     : null;
             if (election != null && election.description().equals(describeElection())) {
-                addIncident(
-                        new Incident(nodeName, cause, failure, election.epochMillis(), 0, election.outputGapMillis()));
+                addIncident(new StoredIncident(
+                        nodeName, cause, failure, election.epochMillis(), 0, election.outputGapMillis()));
             } else {
                 addIncident(nodeName, cause, failure);
             }
@@ -128,12 +129,12 @@ final class IncidentRecorder {
                 .formatted(context.environment.getEndpoint().name(), context.term);
     }
 
-    private void addIncident(String nodeName, Incident.Cause cause, String description) {
-        addIncident(new Incident(
-                nodeName, cause, description, context.environment.getEpochMillis(), 0, Incident.UNFINISHED_GAP));
+    private void addIncident(String nodeName, StoredIncident.Cause cause, String description) {
+        addIncident(new StoredIncident(
+                nodeName, cause, description, context.environment.getEpochMillis(), 0, StoredIncident.UNFINISHED_GAP));
     }
 
-    private void addIncident(Incident incident) {
+    private void addIncident(StoredIncident incident) {
         pendingChanges.add(new RecordIncident(incident));
     }
 }

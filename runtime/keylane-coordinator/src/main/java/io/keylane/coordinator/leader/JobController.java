@@ -1,6 +1,5 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.leader.backup.JobBackups;
 import io.keylane.coordinator.leader.backup.LogLossDetector;
@@ -27,6 +26,7 @@ import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
+import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
@@ -254,7 +254,7 @@ final class JobController {
         }
         if (job.lifecycle().isActive()) {
             triggerCheckpoint(job);
-        } else if (job.lifecycle().phase() != Lifecycle.Phase.BACKING_OFF && !needsRenewedStop(job)) {
+        } else if (!(job.lifecycle() instanceof Lifecycle.BackingOff) && !needsRenewedStop(job)) {
             answerRequests(job);
         }
     }
@@ -268,8 +268,7 @@ final class JobController {
                     ("The job's input partitions and state formats take %d bytes, but the coordinators store at most %d"
                                     + " for a job. Use fewer input files or partitions")
                             .formatted(command.length, MAX_START_BYTES);
-            HaltJob halt = scheduler.createHalt(
-                    job, getTracker(job), Lifecycle.Phase.FAILED, new Failure(true, message, "", -1, -1));
+            HaltJob halt = scheduler.createFailureHalt(job, getTracker(job), new Failure(true, message, "", -1, -1));
             command = new Command(jobName, revision, halt).toBytes();
         }
         context.log.proposeCommand(command);
@@ -291,7 +290,7 @@ final class JobController {
         Change restoration = backups.planRestoration(job);
         if (restoration != null) {
             return restoration;
-        } else if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+        } else if (job.lifecycle() instanceof Lifecycle.LogLost) {
             return planDeletion();
         }
         // A new leader first waits for the storage reports that may name a backup.
@@ -307,10 +306,11 @@ final class JobController {
                         incidents::planChange,
                         this::planDeletion,
                         () -> edits.hasEditor() ? null : skips.planSkip(job),
-                        () -> needsRenewedStop(job) ? planRenewedStop(job, checkpoints) : null,
+                        () -> needsRenewedStop(job) ? planRenewedStop(job) : null,
                         () -> edits.planEdit(job, checkpoints),
                         () -> edits.isHoldingAttempt(job)
-                                        || (job.lifecycle().isStoppedForImport() && isImportRequested.getAsBoolean())
+                                        || (job.lifecycle() instanceof Lifecycle.StoppedForImport
+                                                && isImportRequested.getAsBoolean())
                                 ? null
                                 : scheduler.planAttempt(job, checkpoints, isStopRequested()),
                         () -> mayAdvance ? placements.planPlacement(job) : null,
@@ -334,23 +334,29 @@ final class JobController {
      */
     private @Nullable Change planLogLoss(JobRecord job, CheckpointTracker checkpoints) {
         Failure failure = logLoss.findLogLoss(job);
-        return failure == null ? null : scheduler.createHalt(job, checkpoints, Lifecycle.Phase.LOG_LOST, failure);
+        // The workers' epochs are not related to this log's, so none is declined.
+        return failure == null
+                ? null
+                : new HaltJob(
+                        new Lifecycle.LogLost(failure, scheduler.getRecentFailureCount(job) + 1),
+                        List.of(),
+                        checkpoints.getStreamPositions());
     }
 
     /** Returns whether a process that exists could resume a stopped job, although an operator waits for its stop. */
     private boolean needsRenewedStop(JobRecord job) {
-        return job.lifecycle().phase() == Lifecycle.Phase.STOPPED
+        return job.lifecycle() instanceof Lifecycle.Stopped
                 && stopRequests.hasRequest()
                 && !stopRequests.isOnlyForImport()
-                && !(job.lifecycle().ignoresFormerWorkers()
+                && !(job.lifecycle().formerWorkers().includesAllAssigned()
                         && workers.getSessions().stream().allMatch(session -> session.isKnownTo(job)));
     }
 
-    private Change planRenewedStop(JobRecord job, CheckpointTracker checkpoints) {
-        HaltJob halt = scheduler.createHalt(job, checkpoints, Lifecycle.Phase.STOPPED, null);
+    private Change planRenewedStop(JobRecord job) {
         // Only an earlier leader may have known some of the processes that the current halt lists.
-        Lifecycle renewed =
-                halt.lifecycle().addKnownIncarnations(job.lifecycle().knownIncarnations());
+        Lifecycle renewed = new Lifecycle.StoppedByRequest(scheduler
+                .listFormerWorkers(job)
+                .addIncarnations(job.lifecycle().formerWorkers().incarnations()));
         return new HaltJob(renewed, List.of(), job.recoveryPoint().streams());
     }
 
@@ -361,17 +367,21 @@ final class JobController {
     private @Nullable Change planCheckpoint(JobRecord job, CheckpointTracker checkpoints) {
         boolean isPublished = isStopRequested() && checkpoints.isStopPublished(job);
         if (isPublished || (stopRequests.hasRequest() && isFinishedWithLostWorker(job))) {
-            HaltJob halt = scheduler.createHalt(job, checkpoints, Lifecycle.Phase.STOPPED, null);
+
             return new HaltJob(
-                    stopRequests.isOnlyForImport() ? Lifecycle.STOPPED_FOR_IMPORT : halt.lifecycle(),
-                    halt.declined(),
-                    isPublished ? halt.streams() : job.recoveryPoint().streams());
+                    stopRequests.isOnlyForImport()
+                            ? new Lifecycle.StoppedForImport()
+                            : new Lifecycle.StoppedByRequest(scheduler.listFormerWorkers(job)),
+                    List.of(),
+                    isPublished
+                            ? checkpoints.getStreamPositions()
+                            : job.recoveryPoint().streams());
         }
         CompleteCheckpoint completion = checkpoints.findCompletion(job, pins.hasRequest());
         if (completion != null) {
             return completion;
         }
-        List<CheckpointSummary> declined = checkpoints.declineTimedOut(job);
+        List<StoredCheckpoint> declined = checkpoints.declineTimedOut(job);
         return declined.isEmpty() ? null : new DeclineCheckpoints(declined);
     }
 
@@ -396,10 +406,10 @@ final class JobController {
 
     /** Answers the requests that wait for a checkpoint, when none will follow. */
     private void answerRequests(JobRecord job) {
-        if (job.lifecycle().phase() == Lifecycle.Phase.STOPPED) {
+        if (job.lifecycle() instanceof Lifecycle.Stopped) {
             stopRequests.completeRequests(job);
         }
-        if (stopRequests.hasRequest() || job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+        if (stopRequests.hasRequest() || job.lifecycle() instanceof Lifecycle.LogLost) {
             Failure failure = job.lifecycle().failure();
             failRequests(new IllegalArgumentException("job='%s' takes no checkpoints, because it has %s"
                     .formatted(

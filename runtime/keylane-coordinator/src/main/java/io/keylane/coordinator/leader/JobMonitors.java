@@ -16,6 +16,7 @@ import io.keylane.coordinator.monitoring.ShardHealth;
 import io.keylane.coordinator.monitoring.WorkerObservation;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage.PhaseReport;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -97,7 +98,9 @@ final class JobMonitors {
     }
 
     CheckpointsResponse listCheckpoints(String jobName, @Nullable CheckpointId after, int limit) {
-        List<CheckpointSummary> checkpoints = context.state.getHistory(jobName).listCheckpoints(after, limit);
+        List<CheckpointSummary> checkpoints = context.state.getHistory(jobName).listCheckpoints(after, limit).stream()
+                .map(Responses::describeCheckpoint)
+                .toList();
         Map<String, List<PhaseDuration>> phasesByIdentifier = new LinkedHashMap<>();
         for (CheckpointSummary checkpoint : checkpoints) {
             List<PhaseDuration> phases =
@@ -175,15 +178,15 @@ final class JobMonitors {
         // The monitoring credential reads the masked dashboard, but not the status.
         StatusResponse status = createStatus(controller, showsKeys, !showsKeys);
         JobMonitor monitor = getMonitor(status.job());
-        List<CheckpointSummary> history =
+        List<StoredCheckpoint> history =
                 context.state.getHistory(status.job()).listCheckpoints(null, Integer.MAX_VALUE);
         List<CheckpointSummary> checkpoints = new ArrayList<>();
         int declinedCount = 0;
         for (int index = history.size() - 1; index >= 0 && declinedCount < LISTED_CHECKPOINT_COUNT; index--) {
-            boolean isDeclined = history.get(index).outcome() == CheckpointSummary.Outcome.DECLINED;
+            boolean isDeclined = history.get(index).outcome() == StoredCheckpoint.Outcome.DECLINED;
             declinedCount += isDeclined ? 1 : 0;
             if (isDeclined || checkpoints.size() < LISTED_CHECKPOINT_COUNT) {
-                checkpoints.add(history.get(index));
+                checkpoints.add(Responses.describeCheckpoint(history.get(index)));
             }
         }
         return new DashboardResponse(jobNames, status, monitor.getGraph(), monitor.getSamples(), checkpoints);

@@ -149,59 +149,17 @@ public final class Leader implements MessageHandler {
     public boolean tryBackUpCommit(Command command, byte[] encodedCommand) {
         JobRecord job = context.state.findJob(command.jobName());
         return job == null
-                || command.change().affectsClusterRecord()
+                || !(command.change() instanceof Change.JobUpdate update)
                 || command.expectedRevision() != job.revision()
-                || !job.permitsChange(command.change())
-                || controllers.getController(job.name()).backups.tryBackUpCommit(job, command.change(), encodedCommand);
+                || !job.permitsUpdate(update)
+                || controllers.getController(job.name()).backups.tryBackUpCommit(job, update, encodedCommand);
     }
 
     /** Reacts to a command that has just taken effect. */
     public void handleCommit(Command command, byte[] encodedCommand) {
-        if (command.change() instanceof Change.CreateJob) {
-            storage.recovery.clusterBackups.recordJobCreation();
-        }
-        if (command.change().affectsClusterRecord()) {
-            // What a restoration adds has come from a backup.
-            if (!(command.change() instanceof Change.MergeClusterRecord
-                    || command.change() instanceof Change.RestoreJob)) {
-                storage.recovery.clusterBackups.requireBackup();
-            }
-            storage.recovery.handleCommit();
-        }
-        if (command.change() instanceof Change.MergeClusterRecord) {
-            controllers.listRemovedJobs().forEach(this::dropController);
-        }
-        if (command.change() instanceof Change.RegisterSavepoint
-                || command.change() instanceof Change.RecordZone
-                || command.change() instanceof Change.RecordFormerHolders
-                || command.change() instanceof Change.MergeClusterRecord) {
-            return;
-        } else if (command.change() instanceof DecommissionNode) {
-            storageAdmin.update();
-            return;
-        } else if (command.change() instanceof Change.DeleteJob
-                || command.change() instanceof Change.ReplaceImport
-                || command.change() instanceof Change.FinishImport) {
-            dropController(command.jobName());
-            if (command.change() instanceof Change.FinishImport) {
-                // The workers register again, and are admitted against the new state.
-                dropController(ImportNames.toJobName(command.jobName()));
-                JobController imported = controllers.getController(ImportNames.toJobName(command.jobName()));
-                context.barrier.requireBackup(JobBackups.getPosition(getJob(imported)));
-                imported.backups.broadcastBackup(getJob(imported));
-            }
-            return;
-        }
-        if (command.change() instanceof Change.RestoreJob) {
-            // What the controller has learned belongs to the replaced state.
-            dropController(command.jobName());
-        }
-        JobController controller = controllers.getController(command.jobName());
-        controller.backups.handleCommit(getJob(controller), encodedCommand);
-        if (command.change() instanceof Change.CompleteCheckpoint completion) {
-            monitors.handleCompletion(controller, getJob(controller), completion);
-        }
-        controller.handleCommit(getJob(controller), command.change());
+        command.change()
+                .accept(new CommitReaction(command.jobName(), encodedCommand))
+                .run();
     }
 
     /** Cancels the timers and fails the waiting admin requests. */
@@ -427,10 +385,118 @@ public final class Leader implements MessageHandler {
     }
 
     private Stream<JobRecord> listBackedUpJobs() {
-        return context.state.getJobs().stream().filter(job -> job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST);
+        return context.state.getJobs().stream().filter(job -> !(job.lifecycle() instanceof Lifecycle.LogLost));
     }
 
     private static JobRecord getJob(JobController controller) {
         return Objects.requireNonNull(controller.findJob());
+    }
+
+    /** Selects the leader's reaction to one applied command. */
+    private final class CommitReaction implements Change.Visitor<Runnable> {
+        private final String jobName;
+        private final byte[] encodedCommand;
+
+        CommitReaction(String jobName, byte[] encodedCommand) {
+            this.jobName = jobName;
+            this.encodedCommand = encodedCommand;
+        }
+
+        @Override
+        public Runnable visitJobUpdate(Change.JobUpdate update) {
+            return () -> announceChange(update);
+        }
+
+        @Override
+        public Runnable visitCreateJob(Change.CreateJob creation) {
+            return () -> {
+                storage.recovery.clusterBackups.recordJobCreation();
+                backUpClusterRecord();
+                announceChange(creation);
+            };
+        }
+
+        @Override
+        public Runnable visitDeleteJob(Change.DeleteJob deletion) {
+            return this::removeJob;
+        }
+
+        @Override
+        public Runnable visitFinishImport(Change.FinishImport finish) {
+            return () -> {
+                removeJob();
+                // The workers register again, and are admitted against the new state.
+                dropController(ImportNames.toJobName(jobName));
+                JobController imported = controllers.getController(ImportNames.toJobName(jobName));
+                context.barrier.requireBackup(JobBackups.getPosition(getJob(imported)));
+                imported.backups.broadcastBackup(getJob(imported));
+            };
+        }
+
+        @Override
+        public Runnable visitReplaceImport(Change.ReplaceImport replacement) {
+            return this::removeJob;
+        }
+
+        @Override
+        public Runnable visitRestoreJob(Change.RestoreJob restoration) {
+            return () -> {
+                storage.recovery.handleCommit();
+                // What the controller has learned belongs to the replaced state.
+                dropController(jobName);
+                announceChange(restoration);
+            };
+        }
+
+        @Override
+        public Runnable visitMergeClusterRecord(Change.MergeClusterRecord merge) {
+            return () -> {
+                storage.recovery.handleCommit();
+                controllers.listRemovedJobs().forEach(Leader.this::dropController);
+            };
+        }
+
+        @Override
+        public Runnable visitDecommissionNode(Change.DecommissionNode change) {
+            return () -> {
+                backUpClusterRecord();
+                storageAdmin.update();
+            };
+        }
+
+        @Override
+        public Runnable visitRecordZone(Change.RecordZone change) {
+            return () -> {};
+        }
+
+        @Override
+        public Runnable visitRecordFormerHolders(Change.RecordFormerHolders change) {
+            return this::backUpClusterRecord;
+        }
+
+        @Override
+        public Runnable visitRegisterSavepoint(Change.RegisterSavepoint change) {
+            return this::backUpClusterRecord;
+        }
+
+        /** A restoration does not call it, because what that adds has come from a backup. */
+        private void backUpClusterRecord() {
+            storage.recovery.clusterBackups.requireBackup();
+            storage.recovery.handleCommit();
+        }
+
+        private void removeJob() {
+            backUpClusterRecord();
+            dropController(jobName);
+        }
+
+        private void announceChange(Change change) {
+            JobController controller = controllers.getController(jobName);
+            controller.backups.handleCommit(getJob(controller), encodedCommand);
+            if (change instanceof Change.CompleteCheckpoint completion) {
+                monitors.handleCompletion(controller, getJob(controller), completion);
+            }
+            controller.handleCommit(getJob(controller), change);
+        }
     }
 }

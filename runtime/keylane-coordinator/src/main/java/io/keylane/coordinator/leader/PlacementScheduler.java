@@ -1,12 +1,12 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.planning.PlacementPlanner;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ final class PlacementScheduler {
     }
 
     private static boolean isJobDelayed(LeaderContext context, JobRecord job) {
-        CheckpointSummary last = context.state.getHistory(job.name()).findLastCompleted();
+        StoredCheckpoint last = context.state.getHistory(job.name()).findLastCompleted();
         return job.lifecycle().isActive()
                 && (job.decidedEpoch() > job.getCompleted().epoch()
                         || (last != null && last.durationMillis() > SLOW_CHECKPOINT_MILLIS));

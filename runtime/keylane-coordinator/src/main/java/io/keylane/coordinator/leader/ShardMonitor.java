@@ -1,11 +1,11 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.monitoring.ShardHealth;
 import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
@@ -79,7 +79,7 @@ final class ShardMonitor {
     }
 
     private boolean hasRecentCheckpoint(JobRecord job) {
-        CheckpointSummary checkpoint = context.state.getHistory(job.name()).findLastCompleted();
+        StoredCheckpoint checkpoint = context.state.getHistory(job.name()).findLastCompleted();
         return checkpoint != null
                 && context.environment.getEpochMillis() - checkpoint.completionEpochMillis()
                         < context.settings

@@ -17,6 +17,7 @@ import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
+import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.Placement;
@@ -100,6 +101,7 @@ final class StatusReporter {
         Failure failure = masksFailure && storedFailure != null ? storedFailure.maskMessage() : storedFailure;
         Condition condition = findCondition(controller, job, shards, failure);
         int failureCount = controller.scheduler.getRecentFailureCount(job);
+        StoredCheckpoint lastCheckpoint = context.state.getHistory(job.name()).findLastCompleted();
         return new StatusResponse(
                 job.name(),
                 condition.state(),
@@ -107,7 +109,7 @@ final class StatusReporter {
                 job.attempt().number(),
                 leader,
                 context.term,
-                context.state.getHistory(job.name()).findLastCompleted(),
+                lastCheckpoint == null ? null : Responses.describeCheckpoint(lastCheckpoint),
                 describeOutput(controller, job).publishedEpoch(),
                 job.placement().getShardCount(),
                 job.placement().version(),
@@ -120,7 +122,9 @@ final class StatusReporter {
                 condition.reason(),
                 Measurements.NONE,
                 List.of(),
-                context.state.getIncidents(job.name()).incidents(),
+                context.state.getIncidents(job.name()).incidents().stream()
+                        .map(Responses::describeIncident)
+                        .toList(),
                 job.recoveryPoint().getRecordCounts(),
                 job.skippedRecords(),
                 coordinators.get(),
@@ -145,32 +149,48 @@ final class StatusReporter {
                         : publishedEpoch,
                 pendingEpochs,
                 job.isImported(),
-                job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST,
+                job.lifecycle() instanceof Lifecycle.LogLost,
                 List.of());
     }
 
     private Condition findCondition(
             JobController controller, JobRecord job, ShardHealth shards, @Nullable Failure failure) {
         String failureLine = failure == null ? "" : getFirstLine(failure);
-        return switch (job.lifecycle().phase()) {
-            case FAILED ->
-                controller.workers.hasResumingWorker(job)
+        return job.lifecycle().accept(new Lifecycle.Visitor<Condition>() {
+            @Override
+            public Condition visitFailed(Lifecycle.Failed state) {
+                return controller.workers.hasResumingWorker(job)
                         ? new Condition(
                                 JobState.RESTARTING,
                                 "A new worker process resumes the job once the expected workers and storage nodes have reported")
                         : new Condition(JobState.FAILED, failureLine);
-            case LOG_LOST -> new Condition(JobState.FAILED, failureLine);
-            case STOPPED -> new Condition(JobState.STOPPED, "A new worker process resumes the job");
-            case BACKING_OFF ->
-                new Condition(
+            }
+
+            @Override
+            public Condition visitLogLost(Lifecycle.LogLost state) {
+                return new Condition(JobState.FAILED, failureLine);
+            }
+
+            @Override
+            public Condition visitStopped(Lifecycle.Stopped state) {
+                return new Condition(JobState.STOPPED, "A new worker process resumes the job");
+            }
+
+            @Override
+            public Condition visitBackingOff(Lifecycle.BackingOff state) {
+                return new Condition(
                         JobState.RESTARTING,
                         "Restarting after a back-off of %d ms: %s"
                                 .formatted(controller.scheduler.getBackoff(job).toMillis(), failureLine));
-            case ACTIVE ->
-                job.recoveryPoint().isFinished()
+            }
+
+            @Override
+            public Condition visitActive(Lifecycle.Active state) {
+                return job.recoveryPoint().isFinished()
                         ? new Condition(JobState.FINISHED, "")
                         : findActiveCondition(controller, job, shards);
-        };
+            }
+        });
     }
 
     private Condition findActiveCondition(JobController controller, JobRecord job, ShardHealth shards) {

@@ -2,7 +2,6 @@ package io.keylane.coordinator.monitoring;
 
 import io.keylane.api.function.Timer;
 import io.keylane.coordinator.CoordinatorSettings;
-import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobSample;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
@@ -11,6 +10,7 @@ import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Measurements;
@@ -178,14 +178,15 @@ public final class JobMonitor {
     private ProgressDiagnosis createProgressDiagnosis(StatusResponse status) {
         return new ProgressDiagnosis(
                 status,
-                computeCheckpointDelay(status.lastCheckpoint()),
+                computeCheckpointDelay(status.job()),
                 Duration.ofNanos(
                         unpublishedCommits.isEmpty()
                                 ? 0
                                 : getNanos() - unpublishedCommits.getFirst().nanos()));
     }
 
-    private Duration computeCheckpointDelay(@Nullable CheckpointSummary lastCheckpoint) {
+    private Duration computeCheckpointDelay(String jobName) {
+        StoredCheckpoint lastCheckpoint = state.getHistory(jobName).findLastCompleted();
         return lastCheckpoint == null
                 ? Duration.ZERO
                 : Duration.ofMillis(environment.getEpochMillis() - lastCheckpoint.completionEpochMillis())
@@ -242,9 +243,7 @@ public final class JobMonitor {
         if (newWatermark != watermark) {
             watermarkDelayNanos = 0;
         } else if (figures.recordsPerSecond() > 0
-                && computeCheckpointDelay(state.getHistory(job.name()).findLastCompleted())
-                                .toNanos()
-                        < SAMPLE_INTERVAL_NANOS) {
+                && computeCheckpointDelay(job.name()).toNanos() < SAMPLE_INTERVAL_NANOS) {
             // The watermark advances only with checkpoints, so time without them blames no partition.
             watermarkDelayNanos += getNanos() - sampleNanos;
         }

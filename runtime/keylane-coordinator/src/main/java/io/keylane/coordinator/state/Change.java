@@ -1,8 +1,6 @@
 package io.keylane.coordinator.state;
 
 import io.keylane.api.connector.MergeProgress;
-import io.keylane.coordinator.admin.CheckpointSummary;
-import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
@@ -17,22 +15,100 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A transition of one job. The names of these records are stored, as checksums. */
+/** A transition of the {@link ClusterState}. The names of these records are stored, as checksums. */
 public sealed interface Change {
-    /** Returns whether this change can alter the {@link ClusterRecord}. */
-    default boolean affectsClusterRecord() {
-        return this instanceof CreateJob
-                || this instanceof DeleteJob
-                || this instanceof FinishImport
-                || this instanceof ReplaceImport
-                || this instanceof RestoreJob
-                || this instanceof DecommissionNode
-                || this instanceof RecordFormerHolders
-                || this instanceof RegisterSavepoint
-                || this instanceof MergeClusterRecord;
+    /** Has one method per change, so that the compiler finds each dispatch that lacks one. */
+    interface Visitor<R> {
+        R visitJobUpdate(JobUpdate update);
+
+        R visitCreateJob(CreateJob creation);
+
+        R visitDeleteJob(DeleteJob deletion);
+
+        R visitFinishImport(FinishImport finish);
+
+        R visitReplaceImport(ReplaceImport replacement);
+
+        R visitRestoreJob(RestoreJob restoration);
+
+        R visitMergeClusterRecord(MergeClusterRecord merge);
+
+        R visitDecommissionNode(DecommissionNode change);
+
+        R visitRecordZone(RecordZone change);
+
+        R visitRecordFormerHolders(RecordFormerHolders change);
+
+        R visitRegisterSavepoint(RegisterSavepoint change);
     }
 
-    record CreateJob(String instanceId, Placement placement) implements Change {}
+    <R> R accept(Visitor<R> visitor);
+
+    /** Returns whether this change can alter the {@link ClusterRecord}. */
+    default boolean affectsClusterRecord() {
+        return true;
+    }
+
+    /** A change within the {@link JobRecord} of an existing job. */
+    sealed interface JobUpdate extends Change {
+        /** Has one method per update, as {@link Visitor} has. */
+        interface Handler {
+            void handleStartAttempt(StartAttempt start);
+
+            void handleCompleteCheckpoint(CompleteCheckpoint completion);
+
+            void handleDeclineCheckpoints(DeclineCheckpoints decline);
+
+            void handleChangePlacement(ChangePlacement change);
+
+            void handleHaltJob(HaltJob halt);
+
+            void handleAddPin(AddPin addition);
+
+            void handleReleasePin(ReleasePin release);
+
+            void handleStartEdit(StartEdit start);
+
+            void handleCommitEdit(CommitEdit commit);
+
+            void handleSkipRecord(SkipRecord skip);
+
+            void handleRecordMergeProgress(RecordMergeProgress merge);
+
+            void handleRecordIncident(RecordIncident addition);
+
+            void handleRecordReturn(RecordReturn addition);
+        }
+
+        void dispatchUpdate(Handler handler);
+
+        /** Returns whether this update keeps the attempts, checkpoints and placements of {@code job} moving forward. */
+        default boolean advancesJob(JobRecord job) {
+            return true;
+        }
+
+        /** Returns the checkpoints that this update declines. */
+        default List<StoredCheckpoint> declined() {
+            return List.of();
+        }
+
+        @Override
+        default boolean affectsClusterRecord() {
+            return false;
+        }
+
+        @Override
+        default <R> R accept(Visitor<R> visitor) {
+            return visitor.visitJobUpdate(this);
+        }
+    }
+
+    record CreateJob(String instanceId, Placement placement) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitCreateJob(this);
+        }
+    }
 
     /**
      * Fences all earlier attempts, and commits the start positions of new partitions before any task reads them.
@@ -43,13 +119,26 @@ public sealed interface Change {
     record StartAttempt(
             Attempt attempt,
             StateCatalog catalog,
-            List<CheckpointSummary> declined,
-            List<Incident> incidents,
+            List<StoredCheckpoint> declined,
+            List<StoredIncident> incidents,
             boolean suspendsRemovedOperators)
-            implements Change {
+            implements JobUpdate {
         public StartAttempt(
-                Attempt attempt, StateCatalog catalog, List<CheckpointSummary> declined, List<Incident> incidents) {
+                Attempt attempt,
+                StateCatalog catalog,
+                List<StoredCheckpoint> declined,
+                List<StoredIncident> incidents) {
             this(attempt, catalog, declined, incidents, true);
+        }
+
+        @Override
+        public boolean advancesJob(JobRecord job) {
+            return attempt.number() == job.attempt().number() + 1;
+        }
+
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleStartAttempt(this);
         }
     }
 
@@ -72,7 +161,7 @@ public sealed interface Change {
             @Nullable EpochSummary summary,
             List<StreamPosition> streams,
             long visibleEpoch)
-            implements Change {
+            implements JobUpdate {
 
         CompleteCheckpoint withInput(List<SourcePosition> newPositions, long[] newTaskWatermarks) {
             return new CompleteCheckpoint(
@@ -88,6 +177,16 @@ public sealed interface Change {
                     summary,
                     streams,
                     visibleEpoch);
+        }
+
+        @Override
+        public boolean advancesJob(JobRecord job) {
+            return job.lifecycle().isActive() && job.permitsCommit(checkpoint, placementVersion);
+        }
+
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleCompleteCheckpoint(this);
         }
     }
 
@@ -105,31 +204,89 @@ public sealed interface Change {
         CompleteCheckpoint unpackCheckpoint() {
             return withoutInput.withInput(PositionRun.unpackPositions(positions), Runs.sumDeltas(taskWatermarkDeltas));
         }
+
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return unpackCheckpoint().accept(visitor);
+        }
     }
 
     /** Records checkpoints that have timed out. None of them completes afterwards, except as an ancestor. */
-    record DeclineCheckpoints(List<CheckpointSummary> declined) implements Change {}
+    record DeclineCheckpoints(List<StoredCheckpoint> declined) implements JobUpdate {
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleDeclineCheckpoints(this);
+        }
+    }
 
-    record ChangePlacement(Placement placement) implements Change {}
+    record ChangePlacement(Placement placement) implements JobUpdate {
+        @Override
+        public boolean advancesJob(JobRecord job) {
+            return placement.version() == job.placement().version() + 1;
+        }
+
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleChangePlacement(this);
+        }
+    }
 
     /** Ends the checkpoints of the current attempt. */
-    record HaltJob(Lifecycle lifecycle, List<CheckpointSummary> declined, List<StreamPosition> streams)
-            implements Change {}
+    record HaltJob(StoredLifecycle storedLifecycle, List<StoredCheckpoint> declined, List<StreamPosition> streams)
+            implements JobUpdate {
+        public HaltJob(Lifecycle lifecycle, List<StoredCheckpoint> declined, List<StreamPosition> streams) {
+            this(StoredLifecycle.encodeLifecycle(lifecycle), declined, streams);
+        }
+
+        public Lifecycle lifecycle() {
+            return storedLifecycle.decodeLifecycle();
+        }
+
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleHaltJob(this);
+        }
+    }
 
     /** Pins the last completed checkpoint. A checkpoint has one pin per client. */
-    record AddPin() implements Change {}
+    record AddPin() implements JobUpdate {
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleAddPin(this);
+        }
+    }
 
-    record ReleasePin(CheckpointId checkpoint) implements Change {}
+    record ReleasePin(CheckpointId checkpoint) implements JobUpdate {
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleReleasePin(this);
+        }
+    }
 
     /** Starts an attempt without workers, in which an editor writes. All committed output has been published. */
-    record StartEdit(long editorId, List<CheckpointSummary> declined) implements Change {}
+    record StartEdit(long editorId, List<StoredCheckpoint> declined) implements JobUpdate {
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleStartEdit(this);
+        }
+    }
 
     /** The commit point of an editor's epochs, which have no output and move no source. */
     record CommitEdit(
             CheckpointId checkpoint,
             int placementVersion,
             String progress,
-            @Nullable Long maxWatermark) implements Change {}
+            @Nullable Long maxWatermark) implements JobUpdate {
+        @Override
+        public boolean advancesJob(JobRecord job) {
+            return job.permitsCommit(checkpoint, placementVersion);
+        }
+
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleCommitEdit(this);
+        }
+    }
 
     /**
      * Renames an import's job to its real name, in place of an existing job if {@code replacesJob}.
@@ -148,44 +305,114 @@ public sealed interface Change {
             int highestReportedAttempt,
             @Nullable CheckpointId replacedCheckpoint,
             List<StateSchema> commandSchemas)
-            implements Change {}
+            implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitFinishImport(this);
+        }
+    }
 
     /** Ends the attempt, so that none that has read the record completes a checkpoint. Later attempts skip it. */
-    record SkipRecord(SkippedRecord record) implements Change {}
+    record SkipRecord(SkippedRecord record) implements JobUpdate {
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleSkipRecord(this);
+        }
+    }
 
     /** Lets later attempts continue the merge of {@code source}. */
-    record RecordMergeProgress(String source, MergeProgress progress) implements Change {}
+    record RecordMergeProgress(String source, MergeProgress progress) implements JobUpdate {
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleRecordMergeProgress(this);
+        }
+    }
 
-    record DeleteJob() implements Change {}
+    record DeleteJob() implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitDeleteJob(this);
+        }
+    }
 
     /** Discards an unfinished import and begins another in one step, so that no worker can start the job in between. */
-    record ReplaceImport(CreateJob creation) implements Change {}
+    record ReplaceImport(CreateJob creation) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitReplaceImport(this);
+        }
+    }
 
     /** Records an incident that needs no new attempt. The outage of a connector is recorded at its start, and again with its gap. */
-    record RecordIncident(Incident incident) implements Change {}
+    record RecordIncident(StoredIncident incident) implements JobUpdate {
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleRecordIncident(this);
+        }
+    }
 
     /** Records that a storage node or coordinator is available again, so that its next loss is another incident. */
-    record RecordReturn(String nodeName) implements Change {}
+    record RecordReturn(String nodeName) implements JobUpdate {
+        @Override
+        public void dispatchUpdate(Handler handler) {
+            handler.handleRecordReturn(this);
+        }
+    }
 
     /** Replaces a job whose commands the log has lost with a backup from a storage node. */
-    record RestoreJob(JobRecord job) implements Change {}
+    record RestoreJob(JobRecord job) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitRestoreJob(this);
+        }
+    }
 
     /** Adds what {@code record} knows and the log lacks. Its command names no job, and expects no revision. */
-    record MergeClusterRecord(ClusterRecord record) implements Change {}
+    record MergeClusterRecord(ClusterRecord record) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitMergeClusterRecord(this);
+        }
+    }
 
     /**
      * Changes the {@link StorageMembership}, whose revision its command expects. That command names no job.
      *
      * @param isWiped whether the node's disk holds no entry any more
      */
-    record DecommissionNode(String nodeName, boolean isDecommissioned, boolean isWiped) implements Change {}
+    record DecommissionNode(String nodeName, boolean isDecommissioned, boolean isWiped) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitDecommissionNode(this);
+        }
+    }
 
     /** Records a storage node's zone for later leaders. Its command names no job, and expects no revision. */
-    record RecordZone(String nodeName, String zone) implements Change {}
+    record RecordZone(String nodeName, String zone) implements Change {
+        @Override
+        public boolean affectsClusterRecord() {
+            return false;
+        }
+
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitRecordZone(this);
+        }
+    }
 
     /** States that only {@code nodeNames} have held the deleted {@code jobIds}. Its command names no job, and expects no revision. */
-    record RecordFormerHolders(List<Integer> jobIds, List<String> nodeNames) implements Change {}
+    record RecordFormerHolders(List<Integer> jobIds, List<String> nodeNames) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitRecordFormerHolders(this);
+        }
+    }
 
     /** Changes the {@link SavepointRegistry}, whose revision its command expects. That command names no job. */
-    record RegisterSavepoint(SavepointLocation location, boolean isRegistered) implements Change {}
+    record RegisterSavepoint(SavepointLocation location, boolean isRegistered) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitRegisterSavepoint(this);
+        }
+    }
 }

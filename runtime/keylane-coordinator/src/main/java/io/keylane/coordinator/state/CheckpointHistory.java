@@ -1,12 +1,8 @@
 package io.keylane.coordinator.state;
 
-import io.keylane.coordinator.admin.CheckpointSummary;
-import io.keylane.coordinator.admin.CheckpointSummary.Outcome;
-import io.keylane.coordinator.admin.CheckpointSummary.SourceOffset;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
-import io.keylane.coordinator.state.Change.DeclineCheckpoints;
-import io.keylane.coordinator.state.Change.HaltJob;
-import io.keylane.coordinator.state.Change.StartAttempt;
+import io.keylane.coordinator.state.StoredCheckpoint.Outcome;
+import io.keylane.coordinator.state.StoredCheckpoint.SourceOffset;
 import io.keylane.protocol.CheckpointId;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,13 +16,13 @@ public final class CheckpointHistory {
     /** Bounds the snapshot size of a job with many partitions. */
     private static final int MAX_OFFSET_COUNT = 500_000;
 
-    private final Deque<CheckpointSummary> summaries = new ArrayDeque<>();
+    private final Deque<StoredCheckpoint> summaries = new ArrayDeque<>();
     private int offsetCount;
 
     IncidentHistory incidents = IncidentHistory.EMPTY;
 
     /** Returns the oldest {@code limit} outcomes after {@code after}, or the newest ones if it is null. */
-    public List<CheckpointSummary> listCheckpoints(@Nullable CheckpointId after, int limit) {
+    public List<StoredCheckpoint> listCheckpoints(@Nullable CheckpointId after, int limit) {
         if (after == null) {
             return summaries.stream()
                     .skip(Math.max(0, summaries.size() - limit))
@@ -38,9 +34,9 @@ public final class CheckpointHistory {
                 .toList();
     }
 
-    public @Nullable CheckpointSummary findLastCompleted() {
-        for (Iterator<CheckpointSummary> iterator = summaries.descendingIterator(); iterator.hasNext(); ) {
-            CheckpointSummary summary = iterator.next();
+    public @Nullable StoredCheckpoint findLastCompleted() {
+        for (Iterator<StoredCheckpoint> iterator = summaries.descendingIterator(); iterator.hasNext(); ) {
+            StoredCheckpoint summary = iterator.next();
             if (summary.outcome() == Outcome.COMPLETED) {
                 return summary;
             }
@@ -48,23 +44,15 @@ public final class CheckpointHistory {
         return null;
     }
 
-    void recordChange(Change change, Attempt attempt) {
-        incidents = incidents.applyChange(change, attempt);
-        if (change instanceof Change.StartEdit start) {
-            start.declined().forEach(this::addSummary);
-        }
-        if (change instanceof CompleteCheckpoint completion) {
+    void recordUpdate(Change.JobUpdate update, Attempt attempt) {
+        incidents = incidents.applyChange(update, attempt);
+        update.declined().forEach(this::addSummary);
+        if (update instanceof CompleteCheckpoint completion) {
             addSummary(summarizeCompletion(completion));
-        } else if (change instanceof DeclineCheckpoints decline) {
-            decline.declined().forEach(this::addSummary);
-        } else if (change instanceof StartAttempt start) {
-            start.declined().forEach(this::addSummary);
-        } else if (change instanceof HaltJob halt) {
-            halt.declined().forEach(this::addSummary);
         }
     }
 
-    void addSummary(CheckpointSummary summary) {
+    void addSummary(StoredCheckpoint summary) {
         summaries.add(summary.withSourceOffsets(new PackedOffsets(PackedOffsets.packOffsets(summary.sourceOffsets()))));
         offsetCount += summary.sourceOffsets().size();
         while (summaries.size() > MAX_CHECKPOINT_COUNT || offsetCount > MAX_OFFSET_COUNT) {
@@ -72,9 +60,9 @@ public final class CheckpointHistory {
         }
     }
 
-    private static CheckpointSummary summarizeCompletion(CompleteCheckpoint completion) {
+    private static StoredCheckpoint summarizeCompletion(CompleteCheckpoint completion) {
         CheckpointId checkpoint = completion.checkpoint();
-        return new CheckpointSummary(
+        return new StoredCheckpoint(
                 checkpoint.toString(),
                 checkpoint.attempt(),
                 checkpoint.epoch(),

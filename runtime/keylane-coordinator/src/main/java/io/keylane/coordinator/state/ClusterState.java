@@ -1,6 +1,5 @@
 package io.keylane.coordinator.state;
 
-import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.ClusterRecord.KnownJob;
 import io.keylane.coordinator.state.ClusterRecord.LogIdentity;
@@ -29,12 +28,12 @@ public final class ClusterState {
      */
     public record JobSnapshot(
             JobRecord job,
-            List<CheckpointSummary> history,
+            List<StoredCheckpoint> history,
             @Nullable IncidentHistory incidents,
             List<List<PackedOffsets.OffsetRun>> historyOffsets) {
 
         static JobSnapshot packJob(JobRecord job, CheckpointHistory history) {
-            List<CheckpointSummary> summaries = history.listCheckpoints(null, Integer.MAX_VALUE);
+            List<StoredCheckpoint> summaries = history.listCheckpoints(null, Integer.MAX_VALUE);
             return new JobSnapshot(
                     job,
                     summaries.stream()
@@ -46,7 +45,7 @@ public final class ClusterState {
                             .toList());
         }
 
-        List<CheckpointSummary> unpackHistory() {
+        List<StoredCheckpoint> unpackHistory() {
             return historyOffsets.isEmpty()
                     ? history
                     : IntStream.range(0, history.size())
@@ -170,7 +169,7 @@ public final class ClusterState {
 
     /** Applies {@code command} unless it is stale or invalid, and returns whether it did. */
     public boolean applyCommand(Command command) {
-        boolean isApplied = applyChange(command);
+        boolean isApplied = command.change().accept(new CommandApplier(command));
         if (isApplied && command.change() instanceof Change.RestoreJob && identity.historyId() == 0) {
             // The log has lost entries, and the cluster's record has no backup.
             savepoints = savepoints.markIncomplete();
@@ -182,56 +181,6 @@ public final class ClusterState {
             identity = identity.advanceRevision();
         }
         return isApplied;
-    }
-
-    private boolean applyChange(Command command) {
-        if (command.change() instanceof Change.MergeClusterRecord merge) {
-            return mergeRecord(merge.record());
-        } else if (command.change() instanceof Change.RecordZone change) {
-            return !change.zone().equals(zonesByNode.put(change.nodeName(), change.zone()));
-        } else if (command.change() instanceof Change.RecordFormerHolders change) {
-            storageMembership = storageMembership.addFormerHolders(change.jobIds(), change.nodeNames());
-            return true;
-        } else if (command.change() instanceof Change.DecommissionNode change) {
-            boolean isCurrent = command.expectedRevision() == storageMembership.revision();
-            storageMembership = isCurrent ? storageMembership.applyChange(change) : storageMembership;
-            return isCurrent;
-        } else if (command.change() instanceof Change.RegisterSavepoint change) {
-            boolean isCurrent = command.expectedRevision() == savepoints.revision();
-            savepoints = isCurrent ? savepoints.applyChange(change) : savepoints;
-            return isCurrent;
-        }
-        String jobName = command.jobName();
-        JobRecord job = jobs.get(jobName);
-        if (command.change() instanceof Change.RestoreJob restoration
-                && (job == null || job.jobId() != restoration.job().jobId())) {
-            return command.expectedRevision() == (job == null ? 0 : job.revision()) && restoreLostJob(restoration, job);
-        } else if (job == null) {
-            if (!(command.change() instanceof CreateJob creation)) {
-                return false;
-            }
-            createJob(jobName, creation);
-            return true;
-        }
-        if (command.expectedRevision() != job.revision() || !job.permitsChange(command.change())) {
-            return false;
-        }
-        if (command.change() instanceof Change.FinishImport finish) {
-            return finishImport(job, finish);
-        } else if (command.change() instanceof Change.ReplaceImport replacement) {
-            recordDiscard(job);
-            removeJob(jobName);
-            createJob(jobName, replacement.creation());
-        } else if (command.change() instanceof Change.DeleteJob) {
-            recordDiscard(job);
-            removeJob(jobName);
-            jobIds.deletePredecessors(jobName, Integer.MAX_VALUE);
-        } else {
-            JobRecord changed = job.applyChange(command.change());
-            jobs.put(jobName, changed);
-            getHistory(jobName).recordChange(command.change(), changed.attempt());
-        }
-        return true;
     }
 
     public byte[] toBytes() {
@@ -273,22 +222,21 @@ public final class ClusterState {
         KnownJob lostJob = ImportNames.isImportName(jobName) ? null : findLostJob(jobName);
         JobRecord job = JobRecord.create(jobIds.allocateJobId(), jobName, creation, getRetiredAttempt(jobName));
         if (lostJob != null) {
-            Failure failure = Lifecycle.describeLogLoss(lostJob.describeJob() + ", which the log lacks");
-            var lifecycle = new Lifecycle(Lifecycle.Phase.LOG_LOST, failure, 1, new long[0]);
-            job = job.applyChange(new Change.HaltJob(lifecycle, List.of(), List.of()));
+            Failure failure = Lifecycle.LogLost.createFailure(lostJob.describeJob() + ", which the log lacks");
+            var lifecycle = new Lifecycle.LogLost(failure, 1);
+            job = job.applyUpdate(new Change.HaltJob(lifecycle, List.of(), List.of()));
         }
         addJob(job, List.of());
     }
 
-    private boolean restoreLostJob(Change.RestoreJob restoration, @Nullable JobRecord replaced) {
-        JobRecord job = restoration.job();
+    private boolean restoreLostJob(JobRecord job, @Nullable JobRecord replaced) {
         if (!jobIds.isLost(job.jobId()) || (replaced != null && JobRestoration.isReplacedBy(job, replaced))) {
             return false;
         }
         removeJob(job.name());
         jobIds.removeLostJob(job.jobId());
         jobIds.deletePredecessors(job.name(), job.jobId());
-        addJob(job.applyChange(restoration), List.of());
+        addJob(job.restoreBackup(job), List.of());
         return true;
     }
 
@@ -324,7 +272,7 @@ public final class ClusterState {
         return true;
     }
 
-    private void addJob(JobRecord job, List<CheckpointSummary> summaries) {
+    private void addJob(JobRecord job, List<StoredCheckpoint> summaries) {
         CheckpointHistory history = new CheckpointHistory();
         summaries.forEach(history::addSummary);
         jobs.put(job.name(), job);
@@ -352,7 +300,7 @@ public final class ClusterState {
 
     /** An import whose later entries the log has lost may have finished. */
     private void recordDiscard(JobRecord job) {
-        if (ImportNames.isImportName(job.name()) && job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST) {
+        if (ImportNames.isImportName(job.name()) && !(job.lifecycle() instanceof Lifecycle.LogLost)) {
             discardedInstanceIds.addLast(job.instanceId());
             if (discardedInstanceIds.size() > MAX_DISCARDED_INSTANCE_COUNT) {
                 discardedInstanceIds.removeFirst();
@@ -370,6 +318,118 @@ public final class ClusterState {
         }
         if (job != null && !ImportNames.isImportName(jobName)) {
             retiredAttempts.merge(jobName, job.attempt().number(), Math::max);
+        }
+    }
+
+    /** Applies one command. Each method returns whether it has taken effect. */
+    private final class CommandApplier implements Change.Visitor<Boolean> {
+        private final String jobName;
+        private final long expectedRevision;
+        private final @Nullable JobRecord job;
+
+        CommandApplier(Command command) {
+            jobName = command.jobName();
+            expectedRevision = command.expectedRevision();
+            job = jobs.get(jobName);
+        }
+
+        @Override
+        public Boolean visitJobUpdate(Change.JobUpdate update) {
+            if (job == null || !isCurrent(job) || !job.permitsUpdate(update)) {
+                return false;
+            }
+            JobRecord updated = job.applyUpdate(update);
+            jobs.put(jobName, updated);
+            getHistory(jobName).recordUpdate(update, updated.attempt());
+            return true;
+        }
+
+        @Override
+        public Boolean visitCreateJob(Change.CreateJob creation) {
+            if (job == null) {
+                createJob(jobName, creation);
+            }
+            return job == null;
+        }
+
+        @Override
+        public Boolean visitDeleteJob(Change.DeleteJob deletion) {
+            if (job == null || !isCurrent(job)) {
+                return false;
+            }
+            recordDiscard(job);
+            removeJob(jobName);
+            jobIds.deletePredecessors(jobName, Integer.MAX_VALUE);
+            return true;
+        }
+
+        @Override
+        public Boolean visitFinishImport(Change.FinishImport finish) {
+            return job != null
+                    && isChangeable(job)
+                    && ImportNames.isImportName(jobName)
+                    && finish.keyGroupWatermarks().length == job.placement().getShardCount()
+                    && finishImport(job, finish);
+        }
+
+        @Override
+        public Boolean visitReplaceImport(Change.ReplaceImport replacement) {
+            if (job == null || !isChangeable(job)) {
+                return false;
+            }
+            recordDiscard(job);
+            removeJob(jobName);
+            createJob(jobName, replacement.creation());
+            return true;
+        }
+
+        @Override
+        public Boolean visitRestoreJob(Change.RestoreJob restoration) {
+            if (expectedRevision != (job == null ? 0 : job.revision())) {
+                return false;
+            } else if (job == null || job.jobId() != restoration.job().jobId()) {
+                return restoreLostJob(restoration.job(), job);
+            }
+            jobs.put(jobName, job.restoreBackup(restoration.job()));
+            return true;
+        }
+
+        @Override
+        public Boolean visitMergeClusterRecord(Change.MergeClusterRecord merge) {
+            return mergeRecord(merge.record());
+        }
+
+        @Override
+        public Boolean visitDecommissionNode(Change.DecommissionNode change) {
+            boolean isCurrent = expectedRevision == storageMembership.revision();
+            storageMembership = isCurrent ? storageMembership.applyChange(change) : storageMembership;
+            return isCurrent;
+        }
+
+        @Override
+        public Boolean visitRecordZone(Change.RecordZone change) {
+            return !change.zone().equals(zonesByNode.put(change.nodeName(), change.zone()));
+        }
+
+        @Override
+        public Boolean visitRecordFormerHolders(Change.RecordFormerHolders change) {
+            storageMembership = storageMembership.addFormerHolders(change.jobIds(), change.nodeNames());
+            return true;
+        }
+
+        @Override
+        public Boolean visitRegisterSavepoint(Change.RegisterSavepoint change) {
+            boolean isCurrent = expectedRevision == savepoints.revision();
+            savepoints = isCurrent ? savepoints.applyChange(change) : savepoints;
+            return isCurrent;
+        }
+
+        private boolean isCurrent(JobRecord existing) {
+            return expectedRevision == existing.revision();
+        }
+
+        private boolean isChangeable(JobRecord existing) {
+            return isCurrent(existing) && !(existing.lifecycle() instanceof Lifecycle.LogLost);
         }
     }
 }

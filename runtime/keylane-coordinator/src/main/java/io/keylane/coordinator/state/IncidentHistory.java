@@ -1,6 +1,5 @@
 package io.keylane.coordinator.state;
 
-import io.keylane.coordinator.admin.Incident;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param outage the current outage of a connector for all workers, which joins {@code incidents} when it ends
  */
 public record IncidentHistory(
-        List<Incident> incidents,
+        List<StoredIncident> incidents,
         long visibleEpoch,
         long outputEpochMillis,
         List<String> returnedWorkers,
-        @Nullable Incident outage) {
+        @Nullable StoredIncident outage) {
     static final IncidentHistory EMPTY = new IncidentHistory(List.of(), 0, 0, List.of(), null);
     static final int MAX_INCIDENT_COUNT = 128;
     private static final long COMMON_FAILURE_MILLIS = 5000;
 
-    public @Nullable Incident findLastIncident(String nodeName) {
+    public @Nullable StoredIncident findLastIncident(String nodeName) {
         for (int index = incidents.size() - 1; index >= 0; index--) {
             if (incidents.get(index).node().equals(nodeName)) {
                 return incidents.get(index);
@@ -33,18 +32,18 @@ public record IncidentHistory(
 
     /** Returns the nodes whose last incident has the cause and about the time of that of {@code nodeName}, itself included. */
     public List<String> listNodesLostWith(String nodeName) {
-        Incident last = findLastIncident(nodeName);
+        StoredIncident last = findLastIncident(nodeName);
         return incidents.stream()
                 .filter(incident -> last != null
                         && incident.cause() == last.cause()
                         && Math.abs(incident.epochMillis() - last.epochMillis()) <= COMMON_FAILURE_MILLIS
                         && incident.equals(findLastIncident(incident.node())))
-                .map(Incident::node)
+                .map(StoredIncident::node)
                 .toList();
     }
 
     /** Returns the node's last incident if it has not returned since, or null. */
-    public @Nullable Incident findOpenIncident(String nodeName) {
+    public @Nullable StoredIncident findOpenIncident(String nodeName) {
         return returnedWorkers.contains(nodeName) ? null : findLastIncident(nodeName);
     }
 
@@ -53,11 +52,11 @@ public record IncidentHistory(
         if (change instanceof Change.StartAttempt start) {
             return addIncidents(start.incidents(), listWorkerNames(attempt));
         } else if (change instanceof Change.RecordIncident addition) {
-            Incident incident = addition.incident();
+            StoredIncident incident = addition.incident();
             if (!incident.node().isEmpty()) {
                 return addIncidents(List.of(incident), List.of());
             }
-            return incident.outputGapMillis() == Incident.UNFINISHED_GAP
+            return incident.outputGapMillis() == StoredIncident.UNFINISHED_GAP
                     ? withOutage(incident)
                     : withOutage(null).addIncidents(List.of(incident), List.of());
         } else if (change instanceof Change.RecordReturn addition) {
@@ -70,13 +69,13 @@ public record IncidentHistory(
         return this;
     }
 
-    private IncidentHistory withOutage(@Nullable Incident newOutage) {
+    private IncidentHistory withOutage(@Nullable StoredIncident newOutage) {
         return new IncidentHistory(incidents, visibleEpoch, outputEpochMillis, returnedWorkers, newOutage);
     }
 
     private IncidentHistory recordOutput(Change.CompleteCheckpoint completion, Attempt attempt) {
         long nowMillis = completion.completionEpochMillis();
-        if (incidents.stream().noneMatch(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP)) {
+        if (incidents.stream().noneMatch(incident -> incident.outputGapMillis() == StoredIncident.UNFINISHED_GAP)) {
             return new IncidentHistory(incidents, completion.visibleEpoch(), nowMillis, returnedWorkers, outage);
         }
         // An attempt continues if all its workers were lost and the same processes have returned.
@@ -90,12 +89,12 @@ public record IncidentHistory(
                 .toList();
     }
 
-    private IncidentHistory addIncidents(List<Incident> added, List<String> startedWorkers) {
-        List<Incident> newest = Stream.concat(incidents.stream(), added.stream())
+    private IncidentHistory addIncidents(List<StoredIncident> added, List<String> startedWorkers) {
+        List<StoredIncident> newest = Stream.concat(incidents.stream(), added.stream())
                 .skip(Math.max(0, incidents.size() + added.size() - MAX_INCIDENT_COUNT))
                 .toList();
         List<String> returned = newest.stream()
-                .map(Incident::node)
+                .map(StoredIncident::node)
                 .distinct()
                 .filter(name -> startedWorkers.contains(name)
                         || (returnedWorkers.contains(name)
@@ -105,10 +104,10 @@ public record IncidentHistory(
         return new IncidentHistory(newest, visibleEpoch, outputEpochMillis, returned, outage);
     }
 
-    private List<Incident> finishGaps(long nowMillis) {
+    private List<StoredIncident> finishGaps(long nowMillis) {
         long gapMillis = outputEpochMillis == 0 ? 0 : Math.max(0, nowMillis - outputEpochMillis);
         return incidents.stream()
-                .map(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP
+                .map(incident -> incident.outputGapMillis() == StoredIncident.UNFINISHED_GAP
                         ? incident.withOutputGap(gapMillis)
                         : incident)
                 .toList();

@@ -1,25 +1,14 @@
 package io.keylane.coordinator.state;
 
-import io.keylane.api.function.Timer;
-import io.keylane.coordinator.state.Change.ChangePlacement;
-import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.Change.CreateJob;
-import io.keylane.coordinator.state.Change.DeclineCheckpoints;
-import io.keylane.coordinator.state.Change.HaltJob;
-import io.keylane.coordinator.state.Change.ReleasePin;
-import io.keylane.coordinator.state.Change.StartAttempt;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
-import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.Takeover;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +36,7 @@ public record JobRecord(
         Attempt attempt,
         RecoveryPoint recoveryPoint,
         long decidedEpoch,
-        Lifecycle lifecycle,
+        StoredLifecycle storedLifecycle,
         List<CheckpointId> pins,
         List<SkippedRecord> skippedRecords,
         boolean isImported,
@@ -69,7 +58,7 @@ public record JobRecord(
                 Attempt.NONE.withoutWorkers(retiredAttempt, List.of()),
                 RecoveryPoint.createInitial(creation.placement().getShardCount()),
                 0,
-                Lifecycle.INITIAL,
+                StoredLifecycle.encodeLifecycle(Lifecycle.Active.INITIAL),
                 List.of(),
                 List.of(),
                 false,
@@ -91,11 +80,15 @@ public record JobRecord(
                         Math.max(attempt.number(), retiredAttempt) + 1, finish.formerPartitionCounts(), List.of()),
                 recoveryPoint.withImportedInput(finish),
                 decidedEpoch,
-                Lifecycle.INITIAL,
+                StoredLifecycle.encodeLifecycle(Lifecycle.Active.INITIAL),
                 List.of(),
                 List.of(),
                 true,
                 finish.commandSchemas());
+    }
+
+    public Lifecycle lifecycle() {
+        return storedLifecycle.decodeLifecycle();
     }
 
     /** Returns the last completed checkpoint. */
@@ -155,145 +148,25 @@ public record JobRecord(
                 assigned.alignments());
     }
 
-    /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
-    public boolean permitsChange(Change change) {
-        if (lifecycle.phase() == Lifecycle.Phase.LOG_LOST) {
-            return change instanceof Change.RestoreJob || change instanceof Change.DeleteJob;
-        } else if (change instanceof StartAttempt start) {
-            return start.attempt().number() == attempt.number() + 1;
-        } else if (change instanceof CompleteCheckpoint completion) {
-            return lifecycle.isActive()
-                    && completion.checkpoint().attempt() == attempt.number()
-                    && completion.checkpoint().epoch() > decidedEpoch
-                    && completion.placementVersion() >= recoveryPoint.placementVersion();
-        } else if (change instanceof ChangePlacement update) {
-            return update.placement().version() == placement.version() + 1;
-        } else if (change instanceof Change.CommitEdit commit) {
-            return commit.checkpoint().attempt() == attempt.number()
-                    && commit.checkpoint().epoch() > decidedEpoch
-                    && commit.placementVersion() >= recoveryPoint.placementVersion();
-        } else if (change instanceof Change.FinishImport finish) {
-            return ImportNames.isImportName(name) && finish.keyGroupWatermarks().length == placement.getShardCount();
-        }
-        return !(change instanceof CreateJob);
+    /** Returns whether {@code update} takes effect on this revision. */
+    public boolean permitsUpdate(Change.JobUpdate update) {
+        return !(lifecycle() instanceof Lifecycle.LogLost) && update.advancesJob(this);
     }
 
-    public JobRecord applyChange(Change change) {
-        if (change instanceof Change.RestoreJob restoration) {
-            JobRecord restored = restoration.job();
-            return restored.applyChange(change, Math.max(revision, restored.revision) + 1);
-        }
-        return applyChange(change, revision + 1);
+    boolean permitsCommit(CheckpointId checkpoint, int placementVersion) {
+        return checkpoint.attempt() == attempt.number()
+                && checkpoint.epoch() > decidedEpoch
+                && placementVersion >= recoveryPoint.placementVersion();
     }
 
-    /** An operator that an earlier release removed has lost its timers up to the current watermark, so it stops there. */
-    private RecoveryPoint suspendRemovedOperators(
-            RecoveryPoint point, List<String> oldOperators, List<String> newOperators) {
-        return point.withSuspendedOperators(storedCatalog.listOperators().stream()
-                .filter(operator -> oldOperators.contains(operator)
-                        ? !newOperators.contains(operator)
-                        : !point.getEventTime().hasRemoval(operator))
-                .toList());
+    public JobRecord applyUpdate(Change.JobUpdate update) {
+        JobUpdater updater = new JobUpdater(this);
+        update.dispatchUpdate(updater);
+        return updater.createRecord(revision + 1);
     }
 
-    /** Unlike the final epoch, the watermarks also show the end of input after an import or before the last timer. */
-    private boolean hasInputAfterEnd(Attempt next) {
-        return next.partitions().stream()
-                        .anyMatch(partition -> !partition.position().hasEnded())
-                && Arrays.stream(recoveryPoint.keyGroupWatermarks())
-                        .anyMatch(watermark -> watermark == Timer.END_OF_INPUT_MILLIS);
-    }
-
-    private JobRecord applyChange(Change change, long newRevision) {
-        StateCatalog newCatalog = catalog;
-        StateCatalog newStoredCatalog = storedCatalog;
-        String newEditProgress = editProgress;
-        Placement newPlacement = placement;
-        Attempt newAttempt = attempt;
-        RecoveryPoint newRecoveryPoint = recoveryPoint;
-        long newDecidedEpoch = decidedEpoch;
-        Lifecycle newLifecycle = lifecycle;
-        List<SkippedRecord> newSkippedRecords = skippedRecords;
-        List<CheckpointId> newPins = new ArrayList<>(pins);
-        if (change instanceof StartAttempt start) {
-            newCatalog = start.catalog();
-            newAttempt = start.attempt();
-            newRecoveryPoint = recoveryPoint
-                    .withoutSources(listUncheckpointedSources())
-                    .withPositions(newAttempt.partitions().stream()
-                            .map(AssignedPartition::position)
-                            .toList());
-            List<String> oldOperators = storedCatalog.listOperators();
-            List<String> newOperators = newCatalog.listOperators();
-            if (start.suspendsRemovedOperators()) {
-                oldOperators = storedCatalog.listDeclaredOperators();
-                newOperators = newCatalog.listDeclaredOperators();
-                newRecoveryPoint = suspendRemovedOperators(newRecoveryPoint, oldOperators, newOperators);
-            }
-            // An added operator needs a watermark of its own, and so does the end of input that is added to a finished
-            // job.
-            if (!oldOperators.containsAll(newOperators)
-                    || newRecoveryPoint.finalEpoch() != recoveryPoint.finalEpoch()
-                    || (start.suspendsRemovedOperators() && hasInputAfterEnd(newAttempt))) {
-                newRecoveryPoint = newRecoveryPoint.withRestartedWatermarks(oldOperators);
-            }
-            newDecidedEpoch = getCompleted().epoch();
-            newLifecycle = lifecycle.activate();
-        } else if (change instanceof CompleteCheckpoint completion) {
-            newStoredCatalog = catalog;
-            newRecoveryPoint = recoveryPoint.advanceTo(completion, attempt);
-            newDecidedEpoch = completion.checkpoint().epoch();
-            if (completion.isPinned()) {
-                newPins.add(completion.checkpoint());
-            }
-        } else if (change instanceof DeclineCheckpoints decline) {
-            newDecidedEpoch += decline.declined().size();
-        } else if (change instanceof ChangePlacement update) {
-            newPlacement = update.placement();
-        } else if (change instanceof HaltJob halt) {
-            newLifecycle = halt.lifecycle();
-            newDecidedEpoch += halt.declined().size();
-            if (newLifecycle.phase() == Lifecycle.Phase.STOPPED) {
-                newRecoveryPoint = recoveryPoint.withAllOutputPublished(halt.streams());
-            }
-        } else if (change instanceof ReleasePin release) {
-            newPins.remove(release.checkpoint());
-        } else if (change instanceof Change.SkipRecord skip) {
-            newSkippedRecords = Stream.concat(skippedRecords.stream(), Stream.of(skip.record()))
-                    .toList();
-            newAttempt = attempt.withoutWorkers(attempt.number() + 1, listUncheckpointedSources());
-            newDecidedEpoch = getCompleted().epoch();
-            newLifecycle = lifecycle.phase() == Lifecycle.Phase.STOPPED ? lifecycle : Lifecycle.INITIAL;
-        } else if (change instanceof Change.RecordMergeProgress merge) {
-            newAttempt = attempt.withMergeProgress(merge.source(), merge.progress());
-        } else if (change instanceof Change.AddPin) {
-            newPins.add(getCompleted());
-        } else if (change instanceof Change.StartEdit) {
-            newCatalog = storedCatalog;
-            newAttempt = attempt.withoutWorkers(attempt.number() + 1, listUncheckpointedSources());
-            newRecoveryPoint = recoveryPoint.withAllOutputPublished(recoveryPoint.streams());
-            newDecidedEpoch = getCompleted().epoch();
-        } else if (change instanceof Change.CommitEdit commit) {
-            newEditProgress = commit.progress();
-            newRecoveryPoint = recoveryPoint.advanceTo(commit, storedCatalog);
-            newDecidedEpoch = commit.checkpoint().epoch();
-        }
-        return new JobRecord(
-                jobId,
-                name,
-                instanceId,
-                newRevision,
-                newCatalog,
-                newStoredCatalog,
-                newEditProgress,
-                newPlacement,
-                newAttempt,
-                newRecoveryPoint,
-                newDecidedEpoch,
-                newLifecycle,
-                List.copyOf(newPins),
-                newSkippedRecords,
-                isImported,
-                change instanceof CompleteCheckpoint ? List.of() : importSchemas);
+    /** Returns {@code backup} with a revision that neither it nor this job has had. */
+    JobRecord restoreBackup(JobRecord backup) {
+        return new JobUpdater(backup).createRecord(Math.max(revision, backup.revision) + 1);
     }
 }

@@ -17,7 +17,9 @@ public final class JobRestoration {
     public static JobRecord replayCommands(List<Command> commands) {
         JobRecord job = ((Change.RestoreJob) commands.get(0).change()).job();
         for (Command command : commands.subList(1, commands.size())) {
-            job = job.applyChange(command.change());
+            job = command.change() instanceof Change.RestoreJob restoration
+                    ? job.restoreBackup(restoration.job())
+                    : job.applyUpdate((Change.JobUpdate) command.change());
         }
         return job;
     }
@@ -27,7 +29,7 @@ public final class JobRestoration {
      * has created while it was lost has replaced nothing.
      */
     public static boolean isReplacedBy(JobRecord backup, JobRecord job) {
-        boolean isPlaceholder = job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST
+        boolean isPlaceholder = job.lifecycle() instanceof Lifecycle.LogLost
                 && job.getCompleted().equals(CheckpointId.INITIAL);
         return job.jobId() > backup.jobId() && !isPlaceholder;
     }

@@ -1,6 +1,6 @@
 package io.keylane.coordinator.state;
 
-import io.keylane.coordinator.admin.CheckpointSummary.SourceOffset;
+import io.keylane.coordinator.state.StoredCheckpoint.SourceOffset;
 import java.util.AbstractList;
 import java.util.List;
 

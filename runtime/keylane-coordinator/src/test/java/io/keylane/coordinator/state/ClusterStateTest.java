@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.function.Timer;
-import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.Change.StartAttempt;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
@@ -27,6 +27,9 @@ final class ClusterStateTest {
     private static final NodeEndpoint NODE = new NodeEndpoint("node", "", 0);
     private static final CreateJob CREATION =
             new CreateJob("instance", new Placement(1, List.of(NODE), new int[6], List.of()));
+
+    private static final Failure FAILURE = new Failure(false, "failure", "", -1, -1);
+    private static final Lifecycle.FormerWorkers FORMER_WORKERS = new Lifecycle.FormerWorkers(new long[] {1}, true);
 
     private final ClusterState state = new ClusterState();
 
@@ -126,8 +129,8 @@ final class ClusterStateTest {
     @Test
     void restoresBoundedIncidentsFromSnapshot() {
         for (int index = 0; index < 200; index++) {
-            applyChange(
-                    new Change.RecordIncident(new Incident("node", Incident.Cause.LEADER_CHANGED, "", index, 0, -1)));
+            applyChange(new Change.RecordIncident(
+                    new StoredIncident("node", StoredIncident.Cause.LEADER_CHANGED, "", index, 0, -1)));
         }
         assertThat(ClusterState.fromBytes(state.toBytes()).getIncidents("job").incidents())
                 .hasSize(IncidentHistory.MAX_INCIDENT_COUNT)
@@ -182,6 +185,49 @@ final class ClusterStateTest {
 
     private JobRecord getJob() {
         return state.findJob("job");
+    }
+
+    @Test
+    void storesEachLifecycleState() {
+        for (Lifecycle lifecycle : List.of(
+                new Lifecycle.BackingOff(FAILURE, 1),
+                new Lifecycle.StoppedByRequest(FORMER_WORKERS),
+                new Lifecycle.StoppedForImport(),
+                new Lifecycle.Failed(FAILURE, 2, FORMER_WORKERS),
+                new Lifecycle.LogLost(FAILURE, 3))) {
+            haltJob(lifecycle);
+            assertThat(ClusterState.fromBytes(state.toBytes()).findJob("job").lifecycle())
+                    .isInstanceOf(lifecycle.getClass())
+                    .usingRecursiveComparison()
+                    .isEqualTo(lifecycle);
+        }
+    }
+
+    @Test
+    void keepsFailureCountOnlyAfterBackOff() {
+        haltJob(new Lifecycle.BackingOff(FAILURE, 2));
+        applyChange(createStart(2));
+        assertThat(getJob().lifecycle()).isEqualTo(new Lifecycle.Active(FAILURE, 2));
+        haltJob(new Lifecycle.Failed(FAILURE, 3, FORMER_WORKERS));
+        applyChange(createStart(3));
+        assertThat(getJob().lifecycle()).isEqualTo(new Lifecycle.Active(null, 0));
+    }
+
+    @Test
+    void acceptsOnlyRestorationOrDeletionAfterLogLoss() {
+        JobRecord backup = getJob();
+        haltJob(new Lifecycle.LogLost(FAILURE, 1));
+        assertThat(List.of(createStart(2), new Change.AddPin(), new Change.ReplaceImport(CREATION)))
+                .noneMatch(this::applyChange);
+        assertThat(applyChange(new Change.RestoreJob(backup))).isTrue();
+        assertThat(getJob().lifecycle().isActive()).isTrue();
+        haltJob(new Lifecycle.LogLost(FAILURE, 1));
+        assertThat(applyChange(new Change.DeleteJob())).isTrue();
+    }
+
+    private void haltJob(Lifecycle lifecycle) {
+        assertThat(applyChange(new Change.HaltJob(lifecycle, List.of(), List.of())))
+                .isTrue();
     }
 
     private boolean applyChange(Change change) {

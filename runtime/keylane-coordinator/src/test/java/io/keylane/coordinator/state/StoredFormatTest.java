@@ -61,7 +61,8 @@ final class StoredFormatTest {
         if (actual instanceof Record) {
             assertThat(expected.isObject()).isTrue();
             for (Map.Entry<String, JsonNode> field : expected.properties()) {
-                assertFields(actual.getClass().getMethod(field.getKey()).invoke(actual), field.getValue());
+                String componentName = field.getKey().equals("lifecycle") ? "storedLifecycle" : field.getKey();
+                assertFields(actual.getClass().getMethod(componentName).invoke(actual), field.getValue());
             }
         } else if (actual instanceof List<?> elements) {
             assertThat(elements).hasSize(expected.size());

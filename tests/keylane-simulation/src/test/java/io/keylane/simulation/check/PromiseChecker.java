@@ -87,7 +87,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         if (revision.recoveryPoint().isFinished() && !(isCaughtUp() && model.isFinished())) {
             throw new PromiseViolation(P3, "The job finished early: %s", describeProgress());
         }
-        if (revision.lifecycle().phase() == Lifecycle.Phase.STOPPED && outputs.getUnpublishedCount() > 0) {
+        if (revision.lifecycle() instanceof Lifecycle.Stopped && outputs.getUnpublishedCount() > 0) {
             throw new PromiseViolation(P3, "The job stopped with unpublishedCount=%d", outputs.getUnpublishedCount());
         }
     }

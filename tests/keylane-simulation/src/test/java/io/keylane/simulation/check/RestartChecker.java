@@ -58,14 +58,15 @@ public final class RestartChecker {
             return;
         }
         boolean isOverload = failure.message().contains(OverloadException.class.getName());
-        if (isOverload && lifecycle.phase() == Lifecycle.Phase.BACKING_OFF) {
+        if (isOverload && lifecycle instanceof Lifecycle.BackingOff) {
             overloadedAttempts.add(revision.attempt().number());
         }
         boolean isExpected = isOverload
                 ? burstCount > 0 && overloadedAttempts.size() <= burstCount
                 : failure.message().contains(PromiseChecker.INJECTED_FAULT_MARKER);
         if (failure.isFatal() || !isExpected) {
-            throw new PromiseViolation(P5, "The job is %s: %s", lifecycle.phase(), failure);
+            throw new PromiseViolation(
+                    P5, "The job is %s: %s", revision.storedLifecycle().phase(), failure);
         }
     }
 }

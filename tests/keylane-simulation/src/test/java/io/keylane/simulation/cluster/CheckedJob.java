@@ -66,7 +66,7 @@ public final class CheckedJob {
                 && job.getCompleted().equals(expected.getCompleted())
                 && job.attempt().number() >= expected.attempt().number()
                 && job.placement().version() >= expected.placement().version()
-                && job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST;
+                && !(job.lifecycle() instanceof Lifecycle.LogLost);
     }
 
     private void checkRevision(Change change) {

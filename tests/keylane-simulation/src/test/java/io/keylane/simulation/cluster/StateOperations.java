@@ -98,7 +98,7 @@ public final class StateOperations {
         if (isAwaitingStop
                 && command.jobName().equals(job.name)
                 && command.change() instanceof Change.HaltJob halt
-                && halt.lifecycle().phase() == Lifecycle.Phase.STOPPED) {
+                && halt.lifecycle() instanceof Lifecycle.Stopped) {
             isAwaitingStop = false;
             job.isSuspended = true;
             cluster.getSimulation().schedule(0, () -> {

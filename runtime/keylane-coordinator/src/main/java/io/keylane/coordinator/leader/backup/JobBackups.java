@@ -70,11 +70,10 @@ public final class JobBackups {
     }
 
     /** Returns whether the next committed command may be applied to {@code job}. Until then, the caller repeats the call. */
-    public boolean tryBackUpCommit(JobRecord job, Change change, byte[] command) {
+    public boolean tryBackUpCommit(JobRecord job, Change.JobUpdate update, byte[] command) {
         if (pendingCommit == null) {
-            JobRecord changed = job.applyChange(change);
-            boolean isFailure =
-                    change instanceof Change.HaltJob && changed.lifecycle().phase() != Lifecycle.Phase.STOPPED;
+            JobRecord changed = job.applyUpdate(update);
+            boolean isFailure = update instanceof Change.HaltJob && !(changed.lifecycle() instanceof Lifecycle.Stopped);
             if (isFailure || !getPosition(changed).isAfter(getPosition(job))) {
                 return true;
             }
@@ -110,7 +109,7 @@ public final class JobBackups {
     }
 
     private void sendCommit(JobRecord job, byte[] command) {
-        if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+        if (job.lifecycle() instanceof Lifecycle.LogLost) {
             return;
         }
         BackupMessage message = job.revision() % MAX_ENTRY_COUNT == 0
@@ -132,7 +131,7 @@ public final class JobBackups {
             }
         } else if (listHolders(job).contains(nodeName)
                 && report.diskFailure().isEmpty()
-                && job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST) {
+                && !(job.lifecycle() instanceof Lifecycle.LogLost)) {
             Long expectedRevision = expectedRevisions.put(nodeName, job.revision());
             if (position == null || expectedRevision == null || position.revision() < expectedRevision) {
                 context.sendMessage(nodeName, createBackup(job));
@@ -216,7 +215,7 @@ public final class JobBackups {
                 job.attempt().number(),
                 job.getCompleted(),
                 job.placement().version(),
-                job.lifecycle().needsNewWorker() || job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST);
+                job.lifecycle().needsNewWorker() || job.lifecycle() instanceof Lifecycle.LogLost);
     }
 
     private static List<String> listHolders(JobRecord job) {

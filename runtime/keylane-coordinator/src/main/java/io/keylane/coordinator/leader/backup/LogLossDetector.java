@@ -39,7 +39,7 @@ public final class LogLossDetector {
         if (evidence == null) {
             return null;
         }
-        return Lifecycle.describeLogLoss("%s, but the log ends at attempt=%d, checkpoint=%s, placementVersion=%d"
+        return Lifecycle.LogLost.createFailure("%s, but the log ends at attempt=%d, checkpoint=%s, placementVersion=%d"
                 .formatted(
                         evidence,
                         job.attempt().number(),

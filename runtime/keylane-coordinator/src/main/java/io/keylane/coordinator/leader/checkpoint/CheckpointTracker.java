@@ -1,11 +1,11 @@
 package io.keylane.coordinator.leader.checkpoint;
 
 import io.keylane.coordinator.CoordinatorSettings;
-import io.keylane.coordinator.admin.CheckpointSummary;
-import io.keylane.coordinator.admin.CheckpointSummary.Outcome;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredCheckpoint;
+import io.keylane.coordinator.state.StoredCheckpoint.Outcome;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
@@ -111,7 +111,7 @@ public final class CheckpointTracker {
         worker.mergeReport(report, job.decidedEpoch());
         if (report.triggeredEpoch() > triggeredEpoch) {
             // Another leader triggered it, at an unknown time after the trigger of the last completed checkpoint.
-            CheckpointSummary previous = context.state.getHistory(job.name()).findLastCompleted();
+            StoredCheckpoint previous = context.state.getHistory(job.name()).findLastCompleted();
             triggeredEpoch = report.triggeredEpoch();
             triggers.put(triggeredEpoch, createTrigger(previous == null ? 0 : previous.triggerEpochMillis()));
         }
@@ -209,8 +209,8 @@ public final class CheckpointTracker {
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */
-    public List<CheckpointSummary> declineTimedOut(JobRecord job) {
-        List<CheckpointSummary> declined = new ArrayList<>();
+    public List<StoredCheckpoint> declineTimedOut(JobRecord job) {
+        List<StoredCheckpoint> declined = new ArrayList<>();
         long endEpoch = workers.stream().anyMatch(worker -> worker.isDraining)
                 ? Math.min(triggeredEpoch, job.getCompleted().epoch() + 2)
                 : triggeredEpoch;
@@ -223,7 +223,7 @@ public final class CheckpointTracker {
     }
 
     /** Returns the outcomes of all checkpoints in progress, for the end of the attempt. */
-    public List<CheckpointSummary> declineAll(JobRecord job, String reason) {
+    public List<StoredCheckpoint> declineAll(JobRecord job, String reason) {
         return LongStream.rangeClosed(job.decidedEpoch() + 1, triggeredEpoch)
                 .mapToObj(epoch -> createDecline(epoch, reason))
                 .toList();
@@ -315,9 +315,9 @@ public final class CheckpointTracker {
         return TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - trigger.loopNanos());
     }
 
-    private CheckpointSummary createDecline(long epoch, String reason) {
+    private StoredCheckpoint createDecline(long epoch, String reason) {
         Trigger trigger = getTrigger(epoch);
-        return new CheckpointSummary(
+        return new StoredCheckpoint(
                 new CheckpointId(attempt, epoch).toString(),
                 attempt,
                 epoch,

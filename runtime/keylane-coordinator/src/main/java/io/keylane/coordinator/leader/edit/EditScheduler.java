@@ -86,7 +86,7 @@ public final class EditScheduler {
                     EditStatus.REFUSED,
                     "job='%s' exists; only an import or restore with --replace discards its state"
                             .formatted(request.jobName()));
-        } else if (plan != null && edited != null && edited.lifecycle().phase() == Lifecycle.Phase.FAILED) {
+        } else if (plan != null && edited != null && edited.lifecycle() instanceof Lifecycle.Failed) {
             return createDirective(
                     request,
                     EditStatus.REFUSED,
@@ -96,7 +96,7 @@ public final class EditScheduler {
                     request,
                     EditStatus.FENCED,
                     "job='%s' has completed a checkpoint since its output was checked".formatted(request.jobName()));
-        } else if (edited != null && edited.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+        } else if (edited != null && edited.lifecycle() instanceof Lifecycle.LogLost) {
             return createDirective(request, EditStatus.REFUSED, "The coordinators have lost committed log entries");
         } else if (plan != null && state.isDeleted(request.jobId())) {
             return createDirective(request, EditStatus.REFUSED, EditReasons.IMPORT_DISCARDED);

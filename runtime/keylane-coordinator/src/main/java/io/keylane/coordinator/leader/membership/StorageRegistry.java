@@ -379,7 +379,7 @@ public final class StorageRegistry {
     private List<JobRecord> getJobsOfNode(StorageReport report) {
         String nodeName = report.endpoint().name();
         return context.state.getJobs().stream()
-                .filter(job -> job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST)
+                .filter(job -> !(job.lifecycle() instanceof Lifecycle.LogLost))
                 .filter(job -> job.placement().nodes().stream()
                         .anyMatch(endpoint -> endpoint.name().equals(nodeName)))
                 .toList();

@@ -1,6 +1,5 @@
 package io.keylane.coordinator.leader.membership;
 
-import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.health.Connectivity;
 import io.keylane.coordinator.health.Readmission;
 import io.keylane.coordinator.health.Symptom;
@@ -9,6 +8,7 @@ import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.checkpoint.OutputDelay;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredIncident;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.HealthMessage.ProbeTargets;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class WorkerExclusions {
-    private static final Symptom LOST = new Symptom(Incident.Cause.WORKER_LOST, "was lost");
+    private static final Symptom LOST = new Symptom(StoredIncident.Cause.WORKER_LOST, "was lost");
     private static final Duration CONNECTIVITY_CONFIRMATION = Duration.ofSeconds(1);
 
     /** If most workers have a symptom, the others may only be late to notice the same outage. */
@@ -122,8 +122,8 @@ public final class WorkerExclusions {
     }
 
     /** Returns an incident for each worker of the running attempt that is lost or excluded. */
-    public List<Incident> listIncidents(JobRecord job) {
-        List<Incident> incidents = new ArrayList<>();
+    public List<StoredIncident> listIncidents(JobRecord job) {
+        List<StoredIncident> incidents = new ArrayList<>();
         for (AssignedWorker worker : job.lifecycle().needsNewWorker()
                 ? List.<AssignedWorker>of()
                 : job.attempt().workers()) {
@@ -137,16 +137,16 @@ public final class WorkerExclusions {
     }
 
     /** Returns the incidents of {@link #listIncidents} that the log lacks. */
-    public List<Incident> listUnrecordedIncidents(JobRecord job) {
+    public List<StoredIncident> listUnrecordedIncidents(JobRecord job) {
         return listIncidents(job).stream()
                 .filter(incident -> findRecordedEnd(job, incident.node()) == null)
                 .toList();
     }
 
     /** Returns the incident that has recorded the end of a member's process before the next attempt, or null. */
-    private @Nullable Incident findRecordedEnd(JobRecord job, String workerName) {
-        Incident incident = context.state.getIncidents(job.name()).findOpenIncident(workerName);
-        return incident != null && incident.outputGapMillis() == Incident.UNFINISHED_GAP ? incident : null;
+    private @Nullable StoredIncident findRecordedEnd(JobRecord job, String workerName) {
+        StoredIncident incident = context.state.getIncidents(job.name()).findOpenIncident(workerName);
+        return incident != null && incident.outputGapMillis() == StoredIncident.UNFINISHED_GAP ? incident : null;
     }
 
     private @Nullable Symptom confirmSymptom(
@@ -162,7 +162,7 @@ public final class WorkerExclusions {
         if (connectivity != null
                 && health.disconnectedNanos >= confirmation.toNanos()
                 // Checkpoints and output continue without the input of a worker that cannot read it.
-                && (outputDelay.isDelayed() || connectivity.cause() == Incident.Cause.CONNECTOR_UNREACHABLE)) {
+                && (outputDelay.isDelayed() || connectivity.cause() == StoredIncident.Cause.CONNECTOR_UNREACHABLE)) {
             return connectivity;
         }
         return health.slowNanos >= SPEED_CONFIRMATION.toNanos() ? speed : null;
@@ -177,7 +177,7 @@ public final class WorkerExclusions {
 
     private @Nullable Symptom findReadmissionWait(JobRecord job, WorkerSession session, WorkerSpeeds speeds) {
         String name = session.getName();
-        Incident incident = job.attempt().hasWorkerName(name)
+        StoredIncident incident = job.attempt().hasWorkerName(name)
                 ? createIncident(job, name, LOST)
                 : context.state.getIncidents(job.name()).findLastIncident(name);
         if (incident == null) {
@@ -192,9 +192,9 @@ public final class WorkerExclusions {
         if (delay != null) {
             return delay;
         } else if (evaluationNanos < health.pauseDeadlineNanos) {
-            return new Symptom(Incident.Cause.WORKER_SLOW, "has just been paused");
+            return new Symptom(StoredIncident.Cause.WORKER_SLOW, "has just been paused");
         }
-        return incident.cause() == Incident.Cause.WORKER_SLOW
+        return incident.cause() == StoredIncident.Cause.WORKER_SLOW
                 ? testSpeed(session, speeds.computeRequiredCores())
                 : null;
     }
@@ -210,7 +210,7 @@ public final class WorkerExclusions {
             context.sendMessage(session.getName(), new SpeedTest((int) (1.5 * requiredCores) + 1));
         }
         return new Symptom(
-                Incident.Cause.WORKER_SLOW,
+                StoredIncident.Cause.WORKER_SLOW,
                 String.format(Locale.ROOT, "must get %.2f cores in a speed test", requiredCores));
     }
 
@@ -255,14 +255,14 @@ public final class WorkerExclusions {
         }
     }
 
-    private Incident createIncident(JobRecord job, String workerName, Symptom symptom) {
-        Incident recorded = findRecordedEnd(job, workerName);
+    private StoredIncident createIncident(JobRecord job, String workerName, Symptom symptom) {
+        StoredIncident recorded = findRecordedEnd(job, workerName);
         if (recorded != null) {
             return recorded;
         }
         // The loss of most workers at once, as in a power loss, is no fault of any one of them.
         long lostCount = job.attempt().workers().stream().filter(this::isLost).count();
-        Incident previous = 2 * lostCount > job.attempt().workers().size()
+        StoredIncident previous = 2 * lostCount > job.attempt().workers().size()
                 ? null
                 : context.state.getIncidents(job.name()).findLastIncident(workerName);
         return Readmission.createIncident(workerName, symptom, previous, context.environment.getEpochMillis());

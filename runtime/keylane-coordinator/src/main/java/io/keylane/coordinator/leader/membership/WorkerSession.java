@@ -66,8 +66,9 @@ public final class WorkerSession {
 
     /** Returns whether the process ran before {@code job} stopped or failed, and so does not resume it. */
     public boolean isKnownTo(JobRecord job) {
-        return job.lifecycle().isKnown(incarnation)
-                || (job.lifecycle().ignoresFormerWorkers() && registration != null && registration.hasHadAssignment());
+        return job.lifecycle()
+                .formerWorkers()
+                .includesProcess(incarnation, registration != null && registration.hasHadAssignment());
     }
 
     /** A registration may be older than the process's first assignment. */

@@ -1,0 +1,192 @@
+package io.keylane.coordinator.state;
+
+import io.keylane.api.function.Timer;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.SkippedRecord;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Derives the next revision of a {@link JobRecord} from one update. */
+final class JobUpdater implements Change.JobUpdate.Handler {
+    private final JobRecord job;
+    private final List<CheckpointId> pins;
+    private StateCatalog catalog;
+    private StateCatalog storedCatalog;
+    private String editProgress;
+    private Placement placement;
+    private Attempt attempt;
+    private RecoveryPoint recoveryPoint;
+    private long decidedEpoch;
+    private Lifecycle lifecycle;
+    private List<SkippedRecord> skippedRecords;
+    private List<StateSchema> importSchemas;
+
+    JobUpdater(JobRecord job) {
+        this.job = job;
+        pins = new ArrayList<>(job.pins());
+        catalog = job.catalog();
+        storedCatalog = job.storedCatalog();
+        editProgress = job.editProgress();
+        placement = job.placement();
+        attempt = job.attempt();
+        recoveryPoint = job.recoveryPoint();
+        decidedEpoch = job.decidedEpoch();
+        lifecycle = job.lifecycle();
+        skippedRecords = job.skippedRecords();
+        importSchemas = job.importSchemas();
+    }
+
+    JobRecord createRecord(long revision) {
+        return new JobRecord(
+                job.jobId(),
+                job.name(),
+                job.instanceId(),
+                revision,
+                catalog,
+                storedCatalog,
+                editProgress,
+                placement,
+                attempt,
+                recoveryPoint,
+                decidedEpoch,
+                StoredLifecycle.encodeLifecycle(lifecycle),
+                List.copyOf(pins),
+                skippedRecords,
+                job.isImported(),
+                importSchemas);
+    }
+
+    @Override
+    public void handleStartAttempt(Change.StartAttempt start) {
+        catalog = start.catalog();
+        attempt = start.attempt();
+        recoveryPoint = recoveryPoint
+                .withoutSources(job.listUncheckpointedSources())
+                .withPositions(attempt.partitions().stream()
+                        .map(AssignedPartition::position)
+                        .toList());
+        List<String> oldOperators = storedCatalog.listOperators();
+        List<String> newOperators = catalog.listOperators();
+        if (start.suspendsRemovedOperators()) {
+            oldOperators = storedCatalog.listDeclaredOperators();
+            newOperators = catalog.listDeclaredOperators();
+            recoveryPoint = suspendRemovedOperators(recoveryPoint, oldOperators, newOperators);
+        }
+        // An added operator needs its own watermark, and so does the end of input that is added to a finished job.
+        if (!oldOperators.containsAll(newOperators)
+                || recoveryPoint.finalEpoch() != job.recoveryPoint().finalEpoch()
+                || (start.suspendsRemovedOperators() && hasInputAfterEnd(attempt))) {
+            recoveryPoint = recoveryPoint.withRestartedWatermarks(oldOperators);
+        }
+        decidedEpoch = job.getCompleted().epoch();
+        lifecycle = lifecycle.needsNewWorker()
+                ? Lifecycle.Active.INITIAL
+                : new Lifecycle.Active(lifecycle.failure(), lifecycle.failureCount());
+    }
+
+    @Override
+    public void handleCompleteCheckpoint(Change.CompleteCheckpoint completion) {
+        storedCatalog = catalog;
+        recoveryPoint = recoveryPoint.advanceTo(completion, attempt);
+        decidedEpoch = completion.checkpoint().epoch();
+        importSchemas = List.of();
+        if (completion.isPinned()) {
+            pins.add(completion.checkpoint());
+        }
+    }
+
+    @Override
+    public void handleDeclineCheckpoints(Change.DeclineCheckpoints decline) {
+        decidedEpoch += decline.declined().size();
+    }
+
+    @Override
+    public void handleChangePlacement(Change.ChangePlacement change) {
+        placement = change.placement();
+    }
+
+    @Override
+    public void handleHaltJob(Change.HaltJob halt) {
+        lifecycle = halt.lifecycle();
+        decidedEpoch += halt.declined().size();
+        if (lifecycle instanceof Lifecycle.Stopped) {
+            recoveryPoint = recoveryPoint.withAllOutputPublished(halt.streams());
+        }
+    }
+
+    @Override
+    public void handleAddPin(Change.AddPin addition) {
+        pins.add(job.getCompleted());
+    }
+
+    @Override
+    public void handleReleasePin(Change.ReleasePin release) {
+        pins.remove(release.checkpoint());
+    }
+
+    @Override
+    public void handleStartEdit(Change.StartEdit start) {
+        catalog = storedCatalog;
+        recoveryPoint = recoveryPoint.withAllOutputPublished(recoveryPoint.streams());
+        startAttemptWithoutWorkers();
+    }
+
+    @Override
+    public void handleCommitEdit(Change.CommitEdit commit) {
+        editProgress = commit.progress();
+        recoveryPoint = recoveryPoint.advanceTo(commit, storedCatalog);
+        decidedEpoch = commit.checkpoint().epoch();
+    }
+
+    @Override
+    public void handleSkipRecord(Change.SkipRecord skip) {
+        skippedRecords =
+                Stream.concat(skippedRecords.stream(), Stream.of(skip.record())).toList();
+        lifecycle = lifecycle instanceof Lifecycle.Stopped ? lifecycle : Lifecycle.Active.INITIAL;
+        startAttemptWithoutWorkers();
+    }
+
+    @Override
+    public void handleRecordMergeProgress(Change.RecordMergeProgress merge) {
+        attempt = attempt.withMergeProgress(merge.source(), merge.progress());
+    }
+
+    @Override
+    public void handleRecordIncident(Change.RecordIncident addition) {
+        // Only the IncidentHistory changes.
+    }
+
+    @Override
+    public void handleRecordReturn(Change.RecordReturn addition) {
+        // Only the IncidentHistory changes.
+    }
+
+    /** An operator that an earlier release removed has lost its timers up to the current watermark, so it stops there. */
+    private RecoveryPoint suspendRemovedOperators(
+            RecoveryPoint point, List<String> oldOperators, List<String> newOperators) {
+        return point.withSuspendedOperators(storedCatalog.listOperators().stream()
+                .filter(operator -> oldOperators.contains(operator)
+                        ? !newOperators.contains(operator)
+                        : !point.getEventTime().hasRemoval(operator))
+                .toList());
+    }
+
+    /** Unlike the final epoch, the watermarks also show the end of input after an import or before the last timer. */
+    private boolean hasInputAfterEnd(Attempt next) {
+        return next.partitions().stream()
+                        .anyMatch(partition -> !partition.position().hasEnded())
+                && Arrays.stream(recoveryPoint.keyGroupWatermarks())
+                        .anyMatch(watermark -> watermark == Timer.END_OF_INPUT_MILLIS);
+    }
+
+    private void startAttemptWithoutWorkers() {
+        attempt = attempt.withoutWorkers(attempt.number() + 1, job.listUncheckpointedSources());
+        decidedEpoch = job.getCompleted().epoch();
+    }
+}
