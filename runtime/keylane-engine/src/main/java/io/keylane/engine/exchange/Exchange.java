@@ -2,8 +2,6 @@ package io.keylane.engine.exchange;
 
 import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.FlowController;
-import io.keylane.engine.flow.InputWindows;
-import io.keylane.engine.flow.OutputCredits;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.message.ControlMessage;
@@ -13,27 +11,22 @@ import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's end of the exchange in one attempt.
  *
  * <pre>
- * local tasks -> sendAligner -> PeerBuffer per worker -> PeerStream -> receiveAligner -> local tasks
+ * local tasks -> sendAligner -> PeerBuffer per worker -> PeerStream -> TaskDelivery -> local tasks
  * </pre>
  *
- * The local worker's buffer feeds {@code receiveAligner} directly. Received chunks bypass that aligner, so that tasks can
- * prefetch for them. Chunks and barriers never wait for credit, so a closed epoch always arrives.
+ * The local worker's buffer needs no stream. Chunks and barriers never wait for credit, so a closed epoch always arrives.
  *
- * <p>Thread ownership: the main loop. A local index is a task's position among the tasks of its worker.
+ * <p>Thread ownership: the main loop.
  */
 public final class Exchange {
     /**
@@ -47,22 +40,14 @@ public final class Exchange {
     private final EventLoop loop;
     private final ExchangeSettings settings;
 
-    /** By flow, and within it by local index. */
-    private final List<InputWindows> windows;
-
-    private final List<ControlMessage.AssignedWorker> workers;
+    private final TaskLocations locations;
     private final int workerIndex;
-    private final List<? extends ExchangeReceiver> localTasks;
-    private final int[] workerIndexesByTask;
-    private final int[] localIndexesByTask;
+
     private final List<PeerBuffer> buffers = new ArrayList<>();
     private final Map<Integer, PeerStream> streamsByWorkerIndex = new LinkedHashMap<>();
-    private final List<OutputCredits> creditsByFlow;
+    private final ExchangeCredit credit;
     private final EpochAligner sendAligner;
-    private final EpochAligner receiveAligner;
-
-    /** What the workers that have closed an epoch have sent in it, until its barrier is aligned. */
-    private final Map<Long, Long> jobBytesByEpoch = new HashMap<>();
+    private final TaskDelivery delivery;
 
     private long sentEpochBytes;
     private long latestWatermark = Long.MIN_VALUE;
@@ -88,33 +73,22 @@ public final class Exchange {
             long outputCreditBytes,
             long maxInitialRecordCount) {
         this.loop = environment.getMainLoop();
-        this.workers = assignment.workers();
+        this.locations = new TaskLocations(assignment.workers());
         this.settings = settings;
-        long initialBytes = FlowController.computeInitialBytes(workers.size(), maxInitialRecordCount);
-        this.windows = Stream.generate(() -> new InputWindows(workers.size(), initialBytes))
-                .limit((long) flowCount * localTasks.size())
-                .toList();
         this.workerIndex = workerIndex;
-        this.localTasks = localTasks;
-        int taskCount =
-                workers.stream().mapToInt(worker -> worker.tasks().length).sum();
-        workerIndexesByTask = new int[taskCount];
-        localIndexesByTask = new int[taskCount];
-        creditsByFlow = IntStream.range(0, flowCount)
-                .mapToObj(flowIndex -> new OutputCredits(
-                        localTasks.size(),
-                        taskCount,
-                        initialBytes / workers.size(),
-                        outputCreditBytes,
-                        (localIndex, byteCount) -> localTasks.get(localIndex).grantOutputCredit(flowIndex, byteCount)))
-                .toList();
-        creditsByFlow.forEach(OutputCredits::adjustCredits);
+        credit = new ExchangeCredit(
+                locations,
+                localTasks,
+                flowCount,
+                outputCreditBytes,
+                maxInitialRecordCount,
+                peerIndex -> flushInBatch(buffers.get(peerIndex)));
         long firstEpoch = assignment.parent().epoch() + 1;
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
-        receiveAligner = new EpochAligner(workers.size(), firstEpoch, new ReceiveListener());
+        delivery = new TaskDelivery(locations, localTasks, firstEpoch);
         var sender = new ExchangeMessage.Sender(assignment.jobId(), assignment.attempt(), workerIndex, exchangeIndex);
-        for (int peerIndex = 0; peerIndex < workers.size(); peerIndex++) {
-            addPeer(environment, sender, peerIndex);
+        for (int peerIndex = 0; peerIndex < locations.getWorkerCount(); peerIndex++) {
+            addPeer(environment, sender, peerIndex, flowCount);
         }
     }
 
@@ -132,18 +106,12 @@ public final class Exchange {
 
     /** Records that a local task has finished further {@link PendingBytes} from one worker. */
     public void returnInputCredit(int localIndex, int flowIndex, int senderIndex, long byteCount) {
-        InputWindows window = getWindow(localIndex, flowIndex);
-        window.addFinishedBytes(senderIndex, byteCount);
-        checkGrant(window, senderIndex);
+        credit.returnInputCredit(localIndex, flowIndex, senderIndex, byteCount);
     }
 
     /** Sets how many unfinished {@link PendingBytes} a local task accepts from all workers. */
     public void setInputLimit(int localIndex, int flowIndex, long byteCount) {
-        InputWindows window = getWindow(localIndex, flowIndex);
-        window.setLimit(byteCount);
-        for (int senderIndex = 0; senderIndex < workers.size(); senderIndex++) {
-            checkGrant(window, senderIndex);
-        }
+        credit.setInputLimit(localIndex, flowIndex, byteCount);
     }
 
     /** Receives a message of this attempt. */
@@ -161,17 +129,16 @@ public final class Exchange {
 
     /** Returns whether the local sources are denied credit. */
     public boolean isBackpressured() {
-        return creditsByFlow.stream().anyMatch(OutputCredits::isExhausted);
+        return credit.isExhausted();
     }
 
     /** Names whose barrier of {@code epoch} is missing, or returns null if the tasks have received that barrier. */
     public @Nullable String describeMissingBarrier(long epoch) {
         if (sendAligner.getOpenEpoch() <= epoch) {
-            return "the barrier of task " + workers.get(workerIndex).tasks()[sendAligner.findUnclosedInput()];
+            return "the barrier of task " + locations.getTasks(workerIndex)[sendAligner.findUnclosedInput()];
         }
-        if (receiveAligner.getOpenEpoch() <= epoch) {
-            return "the barrier of "
-                    + workers.get(receiveAligner.findUnclosedInput()).endpoint().name();
+        if (delivery.getOpenEpoch() <= epoch) {
+            return "the barrier of " + locations.getWorkerName(delivery.findUnclosedSender());
         }
         return null;
     }
@@ -181,24 +148,18 @@ public final class Exchange {
         isClosed = true;
     }
 
-    private void addPeer(Environment environment, ExchangeMessage.Sender sender, int peerIndex) {
-        ControlMessage.AssignedWorker peer = workers.get(peerIndex);
-        for (int localIndex = 0; localIndex < peer.tasks().length; localIndex++) {
-            workerIndexesByTask[peer.tasks()[localIndex]] = peerIndex;
-            localIndexesByTask[peer.tasks()[localIndex]] = localIndex;
-        }
+    private void addPeer(Environment environment, ExchangeMessage.Sender sender, int peerIndex, int flowCount) {
+
         Consumer<StreamElement> destination = element -> receiveElement(peerIndex, element);
         if (peerIndex != workerIndex) {
-            var stream = new PeerStream(
-                    environment.getTransport(), sender, peer.endpoint().name(), destination);
+            var stream =
+                    new PeerStream(environment.getTransport(), sender, locations.getWorkerName(peerIndex), destination);
             streamsByWorkerIndex.put(peerIndex, stream);
             destination = stream::sendElement;
         }
         buffers.add(new PeerBuffer(
-                creditsByFlow.size() * peer.tasks().length,
-                () -> windows.stream()
-                        .mapToLong(window -> window.announceGrant(peerIndex))
-                        .toArray(),
+                flowCount * locations.getTasks(peerIndex).length,
+                () -> credit.announceGrants(peerIndex),
                 () -> ring == null ? null : ring.createToken(),
                 destination));
     }
@@ -207,40 +168,9 @@ public final class Exchange {
         if (ring != null && (element.token() != null || ring.isLimiting())) {
             ring.receiveToken(senderIndex, element.token());
         }
-        for (RecordChunk chunk : element.chunks()) {
-            int localIndex = localIndexesByTask[chunk.task()];
-            localTasks.get(localIndex).receiveChunk(senderIndex, chunk);
-            InputWindows window = getWindow(localIndex, chunk.flowIndex());
-            window.addReceivedBytes(senderIndex, PendingBytes.countChunk(chunk));
-            checkGrant(window, senderIndex);
-        }
-        int grantIndex = 0;
-        for (OutputCredits credits : creditsByFlow) {
-            for (int task : workers.get(senderIndex).tasks()) {
-                credits.setGrant(task, element.grants()[grantIndex++]);
-            }
-            credits.adjustCredits();
-        }
-        if (element.closesEpoch()) {
-            jobBytesByEpoch.merge(element.epoch(), element.epochBytes(), Long::sum);
-        }
-        receiveAligner.addInput(
-                senderIndex,
-                element.epoch(),
-                List.of(),
-                element.watermark(),
-                element.idleLimit(),
-                element.closesEpoch());
-    }
-
-    private InputWindows getWindow(int localIndex, int flowIndex) {
-        return windows.get(flowIndex * localTasks.size() + localIndex);
-    }
-
-    private void checkGrant(InputWindows window, int senderIndex) {
-        if (window.isGrantDue(senderIndex)) {
-            flushInBatch(buffers.get(senderIndex));
-        }
+        element.chunks().forEach(chunk -> credit.recordReceivedChunk(senderIndex, chunk));
+        credit.applyGrants(senderIndex, element.grants());
+        delivery.deliverElement(senderIndex, element);
     }
 
     private void flushInBatch(PeerBuffer buffer) {
@@ -279,22 +209,22 @@ public final class Exchange {
         @Override
         public void handleChunks(int localIndex, List<RecordChunk> chunks) {
             for (RecordChunk chunk : chunks) {
-                OutputCredits credits = creditsByFlow.get(chunk.flowIndex());
-                credits.recordSentBytes(localIndex, chunk.task(), PendingBytes.countChunk(chunk));
+                credit.recordSentChunk(localIndex, chunk);
                 sentEpochBytes += PendingBytes.countChunk(chunk);
-                int peerIndex = workerIndexesByTask[chunk.task()];
+                int peerIndex = locations.getWorkerIndex(chunk.task());
                 PeerBuffer buffer = buffers.get(peerIndex);
                 long bufferedBytes = buffer.addChunk(
-                        chunk.flowIndex() * workers.get(peerIndex).tasks().length + localIndexesByTask[chunk.task()],
+                        chunk.flowIndex() * locations.getTasks(peerIndex).length
+                                + locations.getLocalIndex(chunk.task()),
                         chunk);
                 if (buffer.getSerializedBytes() >= MAX_FRAME_BYTES) {
                     flushBuffer(buffer, false);
                 } else if (buffer.getSerializedBytes() >= settings.flushBytes()
-                        || bufferedBytes >= credits.getFreeBytes(chunk.task())) {
+                        || bufferedBytes >= credit.getFreeBytes(chunk)) {
                     flushInBatch(buffer);
                 }
             }
-            creditsByFlow.forEach(OutputCredits::adjustCredits);
+            credit.adjustCredits();
             scheduleFlush();
         }
 
@@ -310,31 +240,6 @@ public final class Exchange {
 
             flushBuffers(true);
             sentEpochBytes = 0;
-        }
-    }
-
-    private final class ReceiveListener implements EpochAligner.Listener {
-        private long deliveredWatermark = Long.MIN_VALUE;
-        private long proposedWatermark = Long.MIN_VALUE;
-
-        @Override
-        public void handleWatermark(long watermark, long idleLimit) {
-            long permittedWatermark = WatermarkEncoding.applyIdleLimit(watermark, idleLimit);
-            if (watermark != NO_WATERMARK_INPUT && permittedWatermark != deliveredWatermark) {
-                deliveredWatermark = permittedWatermark;
-                localTasks.forEach(task -> task.receiveWatermark(permittedWatermark));
-            }
-            long proposal = WatermarkEncoding.decodeExpiryLimit(watermark);
-            if (proposal > Math.max(idleLimit, proposedWatermark)) {
-                proposedWatermark = proposal;
-                localTasks.forEach(task -> task.receiveProposedWatermark(proposal));
-            }
-        }
-
-        @Override
-        public void handleBarrier(long epoch) {
-            long jobBytes = Objects.requireNonNull(jobBytesByEpoch.remove(epoch));
-            localTasks.forEach(task -> task.receiveBarrier(epoch, jobBytes));
         }
     }
 }
