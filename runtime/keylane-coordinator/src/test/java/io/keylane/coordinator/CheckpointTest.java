@@ -43,8 +43,9 @@ final class CheckpointTest {
                         .mapToLong(task -> 1000 * epoch + task)
                         .toArray());
         assertThat(cluster.storageNodes.get(0).directives.get(job.jobId()))
+                .usingRecursiveComparison()
                 .isEqualTo(new StorageJobDirective(
-                        job.jobId(), 1, job.getCompleted(), epoch - 1, List.of(), Long.MIN_VALUE));
+                        job.jobId(), 1, job.getCompleted(), epoch - 1, List.of(), Long.MIN_VALUE, new int[0]));
         assertThat(cluster.getLeader()
                         .listCheckpoints(null, new CheckpointId(1, 3), 2)
                         .checkpoints())

@@ -17,6 +17,11 @@ public record CheckpointId(int attempt, long epoch) implements Comparable<Checkp
         return compareTo(other) > 0;
     }
 
+    /** Returns whether {@code other} is this checkpoint or an earlier epoch of the same attempt. */
+    public boolean coversCheckpoint(CheckpointId other) {
+        return attempt == other.attempt && epoch >= other.epoch;
+    }
+
     @Override
     public String toString() {
         return attempt + "-" + epoch;

@@ -89,7 +89,7 @@ final class SmallBudgetTest {
         }
         cluster.runFor(20);
 
-        probe.readKey("a", second, 0, "key");
+        probe.announceCommonCommit("a", second, first);
         cluster.runFor(1000);
 
         assertThat(cluster.getCount("a", "repaired.bytes")).isEqualTo("output".length());

@@ -47,6 +47,7 @@ final class StorageCluster {
         int attempt = 1;
         CheckpointId completed = CheckpointId.INITIAL;
         long publishedEpoch;
+        int[] shardLeads = {};
         List<CheckpointId> pins = List.of();
         Placement placement;
     }
@@ -202,7 +203,8 @@ final class StorageCluster {
                                 job.completed,
                                 job.publishedEpoch,
                                 job.pins,
-                                Long.MIN_VALUE);
+                                Long.MIN_VALUE,
+                                job.shardLeads);
                     })
                     .toList();
             coordinator.getTransport().sendMessage(name, new StorageDirective(1, ++sequenceNumber, directives, 0));

@@ -91,6 +91,12 @@ final class StorageProbe {
         return responses.get(nextId) instanceof StorageMessage.SegmentsMissing;
     }
 
+    /** Sends a request without segments, which states that all shards have committed {@code commit}. */
+    void announceCommonCommit(String nodeName, CheckpointId commit, CheckpointId parent) {
+        var request = new StageRequest(new Client(jobId, commit.attempt(), 0), ++nextId, commit, parent, 0, List.of());
+        process.getTransport().sendMessage(nodeName, request.withCommonCommit(commit));
+    }
+
     /** Returns the request id. */
     long sendSegments(String nodeName, CheckpointId checkpoint, CheckpointId parent, List<Segment> segments) {
         Client client = new Client(jobId, checkpoint.attempt(), 0);

@@ -60,6 +60,7 @@ public final class EpochStager {
 
     private final ArrayDeque<StagedEpoch> undurableEpochs = new ArrayDeque<>();
     private CheckpointId lastCheckpoint;
+    private CheckpointId commonCommit = CheckpointId.INITIAL;
     private int placementVersion;
     /** Storage logs entries uncompressed, so compression gains nothing on loopback. */
     private boolean isStorageLocal;
@@ -97,6 +98,7 @@ public final class EpochStager {
         var stagedEpoch = new StagedEpoch(
                 new CheckpointId(context.client().attempt(), epoch),
                 lastCheckpoint,
+                commonCommit,
                 watermark,
                 encodeBlocks(chunksByShard),
                 chunksByShard.values().stream()
@@ -121,6 +123,13 @@ public final class EpochStager {
             reportDurableEpochs();
         } else if (writer != null && response instanceof StorageMessage.SegmentsMissing missing) {
             writer.handleMissingSegments(missing);
+        }
+    }
+
+    /** Makes later requests announce that all shards of the job have committed {@code commit}. */
+    public void raiseCommonCommit(CheckpointId commit) {
+        if (commit.isAfter(commonCommit)) {
+            commonCommit = commit;
         }
     }
 

@@ -268,12 +268,13 @@ final class ReplicaWriter {
                     .sendMessage(
                             nodeName,
                             new StageRequest(
-                                    context.client(),
-                                    transfer.lastRequestId,
-                                    epoch.checkpoint(),
-                                    epoch.parent(),
-                                    epoch.watermark(),
-                                    blocks));
+                                            context.client(),
+                                            transfer.lastRequestId,
+                                            epoch.checkpoint(),
+                                            epoch.parent(),
+                                            epoch.watermark(),
+                                            blocks)
+                                    .withCommonCommit(epoch.commonCommit()));
             byteCounter.increment((double) byteCount);
         }
         return true;

@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
 record StagedEpoch(
         CheckpointId checkpoint,
         CheckpointId parent,
+        CheckpointId commonCommit,
         long watermark,
         List<SegmentBlock> blocks,
         List<LargeSegment> largeSegments,

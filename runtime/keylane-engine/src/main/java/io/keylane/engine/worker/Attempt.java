@@ -91,6 +91,7 @@ final class Attempt {
         // Sources pause before the trigger, so that the last checkpoint covers all that they have read.
         isStopping = isNowStopping;
         components.publisher.setStopping(isStopping);
+        components.stager.raiseCommonCommit(directive.completed());
         updatePause();
         if (directive.completed().attempt() == assignment.attempt()
                 && directive.completed().epoch() > completedEpoch) {

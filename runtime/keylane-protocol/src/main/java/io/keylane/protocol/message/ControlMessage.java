@@ -13,6 +13,7 @@ import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
@@ -431,6 +432,7 @@ public sealed interface ControlMessage extends Message {
      * @param publishedEpoch outboxes up to this epoch may be deleted
      * @param pins checkpoints that must stay readable; a pin first appears together with its checkpoint's completion
      * @param expiryLimit at {@code completed}, correct replicas differ in no entry that is live at this watermark
+     * @param shardLeads see {@link ShardCommits}
      */
     record StorageJobDirective(
             int jobId,
@@ -438,7 +440,12 @@ public sealed interface ControlMessage extends Message {
             CheckpointId completed,
             long publishedEpoch,
             List<CheckpointId> pins,
-            long expiryLimit) {}
+            long expiryLimit,
+            int[] shardLeads) {
+        public ShardCommits getCommits() {
+            return new ShardCommits(completed, shardLeads);
+        }
+    }
 
     /**
      * Sent on each commit and in answer to each report. Pins come from the highest term and sequence number.

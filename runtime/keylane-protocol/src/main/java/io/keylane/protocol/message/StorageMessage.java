@@ -2,6 +2,7 @@ package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests of workers and tools to storage nodes, and their responses. A response repeats the request's
@@ -74,9 +75,10 @@ public sealed interface StorageMessage extends Message {
      * Stages segments. A worker sends one for each of its shards in each epoch, possibly in several requests. A node
      * ignores those of shards that it does not hold.
      *
-     * @param parent the previous epoch of the attempt, or the attempt's parent, which is committed
+     * @param parent the previous epoch of the attempt, or the attempt's parent, which these shards have committed
      * @param watermark the lowest of the worker's tasks; a shard's watermark is the maximum over its applied segments
      * @param positionChecksum the writer's, of {@code checkpoint}, {@code parent} and {@code watermark}
+     * @param commonCommit a checkpoint that all shards have committed, for a node that the coordinators do not reach
      */
     record StageRequest(
             Client client,
@@ -85,7 +87,8 @@ public sealed interface StorageMessage extends Message {
             CheckpointId parent,
             long watermark,
             List<SegmentBlock> blocks,
-            int positionChecksum)
+            int positionChecksum,
+            @Nullable CheckpointId commonCommit)
             implements StorageMessage {
         public StageRequest(
                 Client client,
@@ -101,7 +104,12 @@ public sealed interface StorageMessage extends Message {
                     parent,
                     watermark,
                     blocks,
-                    PayloadChecksums.computeForPosition(checkpoint, parent, watermark));
+                    PayloadChecksums.computeForPosition(checkpoint, parent, watermark),
+                    null);
+        }
+
+        public StageRequest withCommonCommit(CheckpointId commit) {
+            return new StageRequest(client, requestId, checkpoint, parent, watermark, blocks, positionChecksum, commit);
         }
 
         public List<Segment> decodeSegments() {
@@ -160,7 +168,7 @@ public sealed interface StorageMessage extends Message {
     /**
      * Reads committed entries.
      *
-     * @param floor a committed checkpoint or an ancestor of one; a replica answers only from this or a later one
+     * @param floor a checkpoint that the shards of {@code reads} have committed; a replica answers only from this or a later one
      * @param reads repeated: read id, shard, key length (variable-width numbers), key
      */
     record ReadRequest(Client client, CheckpointId floor, byte[] reads) implements StorageMessage {

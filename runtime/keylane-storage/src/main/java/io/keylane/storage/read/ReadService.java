@@ -48,20 +48,19 @@ public final class ReadService {
     }
 
     public void handleRead(String senderName, ShardAvailability shards, ReadRequest request) {
-        shards.getJob().learnCommit(request.floor());
         Recipient recipient = new Recipient(senderName, request.client());
         admitReads(recipient, shards, request.floor(), KeyReads.parseReads(request.reads()), context.getNanos());
         startWork();
     }
 
     public void handleScan(String senderName, ShardAvailability shards, ScanRequest request) {
-        shards.getJob().learnCommit(request.floor());
+        shards.getJob().learnShardCommit(request.shard(), request.floor());
         admitScan(senderName, shards, request, context.getNanos());
         startWork();
     }
 
     public void handleOutboxRequest(String senderName, JobReplica job, OutboxRequest request) {
-        job.learnCommit(request.through());
+        job.learnShardCommit(request.shard(), request.through());
         ShardReplica shard = job.findShard(request.shard());
         if (job.getProgress().isFenced(request.client().attempt())) {
             context.sendMessage(senderName, Refusals.createRefusal(request, Status.FENCED));

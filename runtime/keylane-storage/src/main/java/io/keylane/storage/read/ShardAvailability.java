@@ -55,6 +55,7 @@ public final class ShardAvailability {
         if (shard == null) {
             return Availability.UNAVAILABLE;
         }
+        job.learnShardCommit(shardIndex, floor);
         if (shard.isReadable(floor, job.getProgress().getPublishedEpoch())) {
             readyShards.set(shardIndex, !highestFloor.isAfter(shard.getApplied()));
             return Availability.READY;

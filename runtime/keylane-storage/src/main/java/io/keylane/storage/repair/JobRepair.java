@@ -104,7 +104,7 @@ public final class JobRepair {
                 .forEach(shard -> repairs.get(shard).restoreTool = tool);
         int[] restoredShards = job.getShards().stream()
                 .filter(shard -> shard.getState() == ShardReplica.State.LIVE
-                        && shard.getApplied().equals(job.getProgress().getHighestCommit()))
+                        && shard.getApplied().equals(job.getProgress().getCommonCommit()))
                 .mapToInt(ShardReplica::getIndex)
                 .toArray();
         context.sendMessage(

@@ -1,6 +1,6 @@
 package io.keylane.storage.repair;
 
-import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
@@ -108,8 +108,8 @@ final class LogClient {
         if (!job.canAcceptRepair() || !trimmer.hasSpaceForRepair()) {
             return;
         }
-        CheckpointId overdueCommit =
-                control.findCommitOlderThan(context.getSettings().repair().delayNanos());
+        ShardCommits overdue =
+                control.findOverdueCommits(context.getSettings().repair().delayNanos());
         boolean isWithinRate = throttle.allowsRequest(context.getNanos());
         Map<String, List<ShardRepair>> segmentRepairsByPeer = new TreeMap<>();
         Map<String, List<ShardRepair>> outboxRepairsByPeer = new TreeMap<>();
@@ -123,7 +123,7 @@ final class LogClient {
             if (repair.isInLogTransfer || repair.isBackingOff) {
                 continue;
             }
-            if (repair.hasRemainingSegments || shard.isBehind(overdueCommit) || stalledShards.get(shard.getIndex())) {
+            if (repair.hasRemainingSegments || shard.isBehind(overdue) || stalledShards.get(shard.getIndex())) {
                 if ((!isLive || !repair.needsSnapshot()) && (isWithinRate || !isThrottled(repair))) {
                     addRepair(segmentRepairsByPeer, repair);
                 }
@@ -230,7 +230,7 @@ final class LogClient {
         BitSet chargedShards = new BitSet();
         for (ShardRepair repair : requested) {
             if (repair.backlogEnd == null) {
-                repair.backlogEnd = job.getProgress().getHighestCommit();
+                repair.backlogEnd = job.getProgress().getCommit(repair.shard);
             }
             chargedShards.set(repair.shard.getIndex(), isThrottled(repair));
         }

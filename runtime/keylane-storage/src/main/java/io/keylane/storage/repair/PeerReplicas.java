@@ -223,14 +223,14 @@ final class PeerReplicas {
 
     /** Until its next commit, the job waits for a restore, which must yield to the node's other jobs. */
     void recordRestore() {
-        restoredCheckpoint = job.getProgress().getHighestCommit();
+        restoredCheckpoint = job.getProgress().getCommonCommit();
     }
 
     /** Returns whether checkpoints have stopped, and cannot complete until this node has repaired {@code shard}. */
     boolean isNeededForQuorum(ShardReplica shard) {
         String learner = learnersByShard.get(shard.getIndex());
         return control.isStalled()
-                && !job.getProgress().getHighestCommit().equals(restoredCheckpoint)
+                && !job.getProgress().getCommonCommit().equals(restoredCheckpoint)
                 && !context.getEnvironment().getEndpoint().name().equals(learner)
                 && getReplicas(shard).entrySet().stream()
                         .anyMatch(entry ->

@@ -3,6 +3,7 @@ package io.keylane.storage.replica;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
+import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.storage.runtime.StorageContext;
@@ -30,12 +31,13 @@ public final class JobControl {
     private boolean hasPlacement;
     private boolean hasDirective;
     private StorageJobDirective latestDirective;
+    private long latestDirectiveNanos;
 
     public JobControl(StorageContext context, JobReplica job) {
         this.context = context;
         this.job = job;
-        latestDirective =
-                new StorageJobDirective(job.getJobId(), 0, CheckpointId.INITIAL, 0, List.of(), Long.MIN_VALUE);
+        latestDirective = new StorageJobDirective(
+                job.getJobId(), 0, CheckpointId.INITIAL, 0, List.of(), Long.MIN_VALUE, new int[0]);
     }
 
     /** {@code isLatest} says that no directive with a higher term and sequence number has arrived. */
@@ -44,12 +46,16 @@ public final class JobControl {
             job.getPins().setCheckpoints(directive.pins());
             job.getApplier().raiseDirectiveEpoch(directive.completed().epoch());
         }
-        if (directive.completed().isAfter(latestDirective.completed())) {
+        if (directive.getCommits().isAfter(latestDirective.getCommits())) {
+            latestDirectiveNanos = context.getNanos();
             latestDirective = directive;
         }
         job.getProgress().raiseAttempt(directive.attempt());
         job.getProgress().raisePublishedEpoch(directive.publishedEpoch());
-        job.learnCommit(directive.completed());
+        if (directive.shardLeads().length > 0) {
+            addShardCommits(directive.getCommits(), isLatest);
+        }
+        job.learnCommonCommit(directive.completed());
         job.getApplier().applySegments();
         if (!hasDirective) {
             hasDirective = true;
@@ -114,7 +120,7 @@ public final class JobControl {
 
     /** Records when each commit became known. Called periodically. */
     public void sampleCommit() {
-        CheckpointId commit = job.getProgress().getHighestCommit();
+        CheckpointId commit = job.getProgress().getCommonCommit();
         if (commitSamples.isEmpty() || commit.isAfter(commitSamples.getFirst().commit)) {
             commitSamples.addFirst(new CommitSample(context.getNanos(), commit));
         }
@@ -126,8 +132,16 @@ public final class JobControl {
         }
     }
 
-    /** Returns the highest commit that has been known for {@code ageNanos}. */
-    public CheckpointId findCommitOlderThan(long ageNanos) {
+    /** Returns commits that have been known for {@code ageNanos}. */
+    public ShardCommits findOverdueCommits(long ageNanos) {
+        CheckpointId common = findCommitOlderThan(ageNanos);
+        return common.equals(latestDirective.completed()) && context.getNanos() - latestDirectiveNanos >= ageNanos
+                ? latestDirective.getCommits()
+                : ShardCommits.createEven(common);
+    }
+
+    /** Returns the highest common commit that has been known for {@code ageNanos}. */
+    private CheckpointId findCommitOlderThan(long ageNanos) {
         long nowNanos = context.getNanos();
         for (CommitSample sample : commitSamples) {
             if (nowNanos - sample.nanos >= ageNanos) {
@@ -140,8 +154,16 @@ public final class JobControl {
     /** A job's highest committed epoch, and how many epochs it has committed in the last two repair delays. */
     public record CommitRate(int jobId, long epoch, long recentEpochCount) {}
 
+    /** Returns the job's rate with the committed epoch of {@code shard}. */
+    public CommitRate getCommitRate(ShardReplica shard) {
+        return new CommitRate(
+                job.getJobId(),
+                job.getProgress().getCommit(shard).epoch(),
+                getCommitRate().recentEpochCount());
+    }
+
     public CommitRate getCommitRate() {
-        long epoch = job.getProgress().getHighestCommit().epoch();
+        long epoch = job.getProgress().getCommonCommit().epoch();
         CheckpointId older =
                 findCommitOlderThan(2 * context.getSettings().repair().delayNanos());
         if (older.equals(CheckpointId.INITIAL)) {
@@ -177,7 +199,7 @@ public final class JobControl {
     /** Returns whether checkpoints have stopped completing, as they do when any shard has no quorum. */
     public boolean isStalled() {
         return findCommitOlderThan(context.getSettings().repair().lagNanos())
-                .equals(job.getProgress().getHighestCommit());
+                .equals(job.getProgress().getCommonCommit());
     }
 
     /**
@@ -185,7 +207,12 @@ public final class JobControl {
      * visit of all shards misses the CPU caches, so its result is reused for up to two repair delays.
      */
     public boolean areAllShardsCurrent(long ageNanos) {
-        CheckpointId overdueCommit = findCommitOlderThan(ageNanos);
+        ShardCommits overdue = findOverdueCommits(ageNanos);
+        if (overdue.leads().length > 0
+                && job.getShards().stream().anyMatch(shard -> shard.isOwned() && shard.isBehind(overdue))) {
+            return false;
+        }
+        CheckpointId overdueCommit = overdue.common();
         if (lastCheck == null
                 || lastCheck.generation != job.getGeneration()
                 || overdueCommit.isAfter(lastCheck.lowestCommit)
@@ -197,7 +224,7 @@ public final class JobControl {
     }
 
     private @Nullable ServingCheck checkShards() {
-        CheckpointId lowestCommit = job.getProgress().getHighestCommit();
+        CheckpointId lowestCommit = job.getProgress().getCommonCommit();
         for (ShardReplica shard : job.getShards()) {
             if (shard.isOwned() && !job.isServing(shard)) {
                 return null;
@@ -210,8 +237,7 @@ public final class JobControl {
 
     /** Returns the owned shards that do not acknowledge live segments. */
     public BitSet findLaggingShards() {
-        CheckpointId overdueCommit =
-                findCommitOlderThan(context.getSettings().repair().lagNanos());
+        ShardCommits overdue = findOverdueCommits(context.getSettings().repair().lagNanos());
         boolean hasFailed = !job.getLog().getFailure().isEmpty() || job.getLog().isStalled();
         BitSet laggingShards = new BitSet();
         if (!hasFailed && areAllShardsCurrent(context.getSettings().repair().lagNanos())) {
@@ -220,7 +246,7 @@ public final class JobControl {
         for (ShardReplica shard : job.getShards()) {
             laggingShards.set(
                     shard.getIndex(),
-                    shard.isOwned() && (hasFailed || !job.isServing(shard) || shard.isBehind(overdueCommit)));
+                    shard.isOwned() && (hasFailed || !job.isServing(shard) || shard.isBehind(overdue)));
         }
         return laggingShards;
     }
@@ -242,15 +268,25 @@ public final class JobControl {
                 job.getShards().stream()
                         .filter(shard -> laggingShards.get(shard.getIndex())
                                 && (shard.getState() != ShardReplica.State.LIVE
-                                        || job.getProgress().getHighestCommit().isAfter(shard.getCommitted())))
+                                        || job.getProgress().getCommit(shard).isAfter(shard.getCommitted())))
                         .mapToInt(ShardReplica::getIndex)
                         .toArray());
+    }
+
+    private void addShardCommits(ShardCommits commits, boolean arePinsKnown) {
+        for (ShardReplica shard : job.getShards()) {
+            CheckpointId commit = commits.getCommit(shard.getIndex());
+            job.addShardCommit(shard, commit);
+            if (arePinsKnown) {
+                job.getApplier().raiseDirectiveEpoch(shard, commit.epoch());
+            }
+        }
     }
 
     private void setCatchUpTargets() {
         for (ShardReplica shard : job.getShards()) {
             if (hasDirective && shard.isOwned() && shard.catchUpTarget == null) {
-                shard.catchUpTarget = job.getProgress().getHighestCommit();
+                shard.catchUpTarget = job.getProgress().getCommit(shard);
             }
         }
     }

@@ -44,7 +44,8 @@ public final class JobRecovery {
             Map<Integer, ReplayedChains> chains = new HashMap<>();
             logs.replayLog(job.getJobId(), job.getLog(), (entry, record) -> replayRecord(job, chains, entry, record));
             // Only now, because replay must not know more than the node knew when it wrote a record.
-            job.getShards().stream().map(ShardReplica::getApplied).sorted().forEach(job::learnCommit);
+            job.getShards().forEach(shard -> job.addShardCommit(shard, shard.getApplied()));
+            job.discardEarlierAttempts();
             job.getShards().forEach(shard -> shard.getHistory().resetUnlessContained(shard.committed));
             chains.values().forEach(shardChains -> shardChains.restoreOutboxes(job.getProgress()));
             job.getShards().stream()
@@ -62,7 +63,8 @@ public final class JobRecovery {
         } else if (record instanceof LogRecord.JobState state) {
             job.getProgress().raiseAttempt(state.highestAttempt());
             job.raisePlacementVersion(state.placementVersion());
-            job.learnProgress(state.progress());
+            state.progress().commits().forEach(job::addCommonCommit);
+            job.getProgress().raisePublishedEpoch(state.progress().publishedEpoch());
         } else {
             for (OutboxRange range : ((LogRecord.Outboxes) record).ranges()) {
                 ShardReplica shard = job.getOrCreateShard(range.shard());
@@ -74,7 +76,8 @@ public final class JobRecovery {
 
     private static void replaySegments(
             JobReplica job, Map<Integer, ReplayedChains> chains, LogEntry entry, SegmentBatch batch) {
-        job.learnLineage(batch.checkpoint(), batch.parent());
+        batch.segments().forEach(segment -> job.getOrCreateShard(segment.shard()));
+        job.learnLineage(batch);
         ShardPosition position = new ShardPosition(batch.checkpoint(), batch.watermark());
         for (Segment segment : batch.segments()) {
             ShardReplica shard = job.getOrCreateShard(segment.shard());

@@ -15,6 +15,7 @@ import io.keylane.store.ShardPosition;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -132,35 +133,71 @@ public final class JobReplica {
         return !log.getFailure().isEmpty() || log.getPendingBytes() + applier.getQueuedBytes() > byteCount;
     }
 
-    /** {@code commit} is a committed checkpoint or an ancestor of one. */
-    public void learnCommit(CheckpointId commit) {
-        if (progress.isCommitted(commit)) {
+    /** All shards have committed {@code commit}. */
+    void learnCommonCommit(CheckpointId commit) {
+        if (progress.isCommonCommit(commit)) {
             return;
         }
-        boolean isNewAttempt = commit.attempt() > progress.getHighestCommit().attempt();
-        progress.addCommit(commit);
-        for (ShardReplica shard : shards) {
-            commitStagedSegments(shard);
-            if (isNewAttempt && shard.getTip().attempt() < commit.attempt()) {
-                // Aborted, or else part of a chain that two other replicas acknowledged in the new attempt.
-                discardSegments(shard.staged);
-            }
+        boolean isNewAttempt = commit.attempt() > progress.getCommonCommit().attempt();
+        addCommonCommit(commit);
+        if (isNewAttempt) {
+            discardEarlierAttempts();
         }
         applier.applySegments();
     }
 
+    /** Discards nothing, as a replay requires: the node may have known of commits of single shards, which are not logged. */
+    void addCommonCommit(CheckpointId commit) {
+        if (!progress.isCommonCommit(commit)) {
+            progress.addCommit(commit);
+            shards.forEach(this::commitStagedSegments);
+        }
+    }
+
+    /** Such segments are aborted, or else part of a chain that two other replicas have acknowledged in the committed attempt. */
+    void discardEarlierAttempts() {
+        for (ShardReplica shard : shards) {
+            if (shard.getTip().attempt() < progress.getCommonCommit().attempt()) {
+                discardSegments(shard.staged);
+            }
+        }
+    }
+
+    /** The shard {@code index} has committed {@code commit}. */
+    public void learnShardCommit(int index, CheckpointId commit) {
+        ShardReplica shard = findShard(index);
+        if (shard != null && !progress.isCommitted(shard, commit)) {
+            addShardCommit(shard, commit);
+            applier.applySegments();
+        }
+    }
+
+    void addShardCommit(ShardReplica shard, CheckpointId commit) {
+        progress.raiseAttempt(commit.attempt());
+        shard.lineage.raiseCommit(commit);
+        // The lineage keeps only the highest commit, which may be of a later attempt.
+        commitStagedSegments(shard, commit);
+    }
+
     public void learnProgress(JobProgress learned) {
-        learned.commits().forEach(this::learnCommit);
+        learned.commits().forEach(this::learnCommonCommit);
         progress.raisePublishedEpoch(learned.publishedEpoch());
     }
 
-    /** A segment proves that its attempt exists, and the first one of an attempt that its parent is committed. */
-    void learnLineage(CheckpointId checkpoint, CheckpointId parent) {
-        progress.raiseAttempt(checkpoint.attempt());
-        if (parent.attempt() != checkpoint.attempt()) {
-            progress.recordAttemptStart(checkpoint.attempt(), parent);
-            learnCommit(parent);
+    /** A segment proves that its attempt exists, and the first one of an attempt that its shard has committed the parent. */
+    void learnLineage(SegmentBatch batch) {
+        progress.raiseAttempt(batch.checkpoint().attempt());
+        if (batch.parent().attempt() == batch.checkpoint().attempt()) {
+            return;
         }
+        for (Segment segment : batch.segments()) {
+            ShardReplica shard = findShard(segment.shard());
+            if (shard != null && segment.isIntact()) {
+                shard.lineage.recordAttemptStart(batch.checkpoint().attempt(), batch.parent());
+                addShardCommit(shard, batch.parent());
+            }
+        }
+        applier.applySegments();
     }
 
     /** Logs those intact segments of {@code batch} that continue the chain of an owned shard, and returns them. */
@@ -168,7 +205,7 @@ public final class JobReplica {
         if (!verifyContent(batch.isPositionIntact())) {
             return List.of();
         }
-        learnLineage(batch.checkpoint(), batch.parent());
+        learnLineage(batch);
         List<Segment> segments = new ArrayList<>(batch.segments().size());
         for (Segment segment : batch.segments()) {
             ShardReplica shard = findShard(segment.shard());
@@ -308,7 +345,7 @@ public final class JobReplica {
         disputes.setMarked(shard.getIndex(), false);
         shard.state = State.LIVE;
         shard.isLoggingSuspended = false;
-        shard.catchUpTarget = progress.getHighestCommit();
+        shard.catchUpTarget = progress.getCommit(shard);
     }
 
     /** Releases the log and the spill files of an import. The shard will need another import for the missed changes. */
@@ -330,22 +367,28 @@ public final class JobReplica {
         }
     }
 
+    /** Returns true only if no segment of {@code entry} can ever commit. */
+    boolean isAborted(LogEntry entry) {
+        return Arrays.stream(entry.getShards())
+                .allMatch(index -> shards.get(index).lineage.isAborted(entry.getCheckpoint(), progress));
+    }
+
     /** Rewinds each chain that ends in an aborted attempt, so that no later segment continues a deleted one. */
     void discardAbortedSegments() {
         for (ShardReplica shard : shards) {
-            while (!shard.staged.isEmpty() && progress.areAborted(shard.getTip(), shard.getTip())) {
+            while (!shard.staged.isEmpty() && shard.lineage.isAborted(shard.getTip(), progress)) {
                 applier.releaseMemory(shard.staged.removeLast());
             }
             ShardHistory history = shard.getHistory();
-            if (progress.areAborted(history.getTip(), history.getTip())) {
-                history.rewindTo(progress.getAttemptParent());
+            if (shard.lineage.isAborted(history.getTip(), progress)) {
+                history.rewindTo(shard.lineage.getAttemptParent());
             }
         }
     }
 
     /** Returns whether {@code shard} is damaged, and a checkpoint after its segments has completed without this node. */
     boolean isSuperseded(ShardReplica shard) {
-        return shard.state == State.DAMAGED && progress.getHighestCommit().isAfter(shard.getTip());
+        return shard.state == State.DAMAGED && progress.getCommit(shard).isAfter(shard.getTip());
     }
 
     /** Keeps an import from continuing with segments whose records may be deleted. */
@@ -441,11 +484,17 @@ public final class JobReplica {
     }
 
     private void commitStagedSegments(ShardReplica shard) {
-        while (shard.state != State.DAMAGED
-                && !shard.staged.isEmpty()
-                && progress.isCommitted(shard.staged.getFirst().position().checkpoint())) {
+        commitStagedSegments(shard, shard.lineage.getCommit());
+    }
+
+    private void commitStagedSegments(ShardReplica shard, CheckpointId shardCommit) {
+        while (shard.state != State.DAMAGED && !shard.staged.isEmpty()) {
+            CheckpointId checkpoint = shard.staged.getFirst().position().checkpoint();
+            if (!progress.isCommonCommit(checkpoint) && !shardCommit.coversCheckpoint(checkpoint)) {
+                return;
+            }
             StagedSegment segment = shard.staged.removeFirst();
-            shard.committed = segment.position().checkpoint();
+            shard.committed = checkpoint;
             if (isDeferring(shard)) {
                 shard.deferred.add(segment);
             } else {

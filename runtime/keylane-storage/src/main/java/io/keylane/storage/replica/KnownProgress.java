@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** What a node has learned about a job's attempts, commits and output. Every value only grows. */
+/**
+ * What a node has learned about a job's attempts and output, and about the commits that all its shards have in common. Every value only
+ * grows. A shard may be ahead of them, so nothing that concerns single shards, such as a floor or a parent, adds a commit here.
+ */
 public final class KnownProgress {
     /** Older commits need not be shared: the first segment of each attempt proves the commit of its parent. */
     private static final int MAX_SHARED_COMMIT_COUNT = 16;
@@ -16,20 +19,24 @@ public final class KnownProgress {
     private int highestAttempt;
     private long publishedEpoch;
 
-    /** The highest attempt whose first segment has arrived, and the checkpoint from which it has started. */
-    private int startedAttempt;
-
-    private CheckpointId attemptParent = CheckpointId.INITIAL;
-
     /** An epoch alone proves nothing: the same epoch of another attempt may have been aborted. */
-    boolean isCommitted(CheckpointId checkpoint) {
+    boolean isCommonCommit(CheckpointId checkpoint) {
         CheckpointId commit = checkpoint.attempt() == highestCommit.attempt()
                 ? highestCommit
                 : commitsByAttempt.get(checkpoint.attempt());
         return commit != null && checkpoint.epoch() <= commit.epoch();
     }
 
-    /** Records a commit for which {@link #isCommitted} is false. */
+    boolean isCommitted(ShardReplica shard, CheckpointId checkpoint) {
+        return isCommonCommit(checkpoint) || shard.lineage.isCommitted(checkpoint);
+    }
+
+    /** Returns the highest checkpoint that {@code shard} is known to have committed. */
+    public CheckpointId getCommit(ShardReplica shard) {
+        return shard.lineage.getCommit().isAfter(highestCommit) ? shard.lineage.getCommit() : highestCommit;
+    }
+
+    /** Records a commit for which {@link #isCommonCommit} is false. */
     void addCommit(CheckpointId commit) {
         commitsByAttempt.put(commit.attempt(), commit);
         if (commit.isAfter(highestCommit)) {
@@ -38,24 +45,10 @@ public final class KnownProgress {
         raiseAttempt(commit.attempt());
     }
 
-    void recordAttemptStart(int attempt, CheckpointId parent) {
-        if (attempt > startedAttempt) {
-            startedAttempt = attempt;
-            attemptParent = parent;
-        }
-    }
-
-    /** Returns the checkpoint that precedes those for which {@link #areAborted} is true. */
-    CheckpointId getAttemptParent() {
-        return attemptParent;
-    }
-
-    /** Returns true only if no checkpoint from {@code first} through {@code last} can ever commit. */
-    boolean areAborted(CheckpointId first, CheckpointId last) {
-        return first.isAfter(attemptParent)
-                && last.attempt() < startedAttempt
-                && commitsByAttempt.subMap(first.attempt(), startedAttempt).values().stream()
-                        .noneMatch(commit -> commit.isAfter(attemptParent));
+    /** Returns whether an attempt from {@code firstAttempt} to {@code endAttempt}, exclusive, has a commit after {@code checkpoint}. */
+    boolean hasCommitAfter(CheckpointId checkpoint, int firstAttempt, int endAttempt) {
+        return commitsByAttempt.subMap(firstAttempt, endAttempt).values().stream()
+                .anyMatch(commit -> commit.isAfter(checkpoint));
     }
 
     void raiseAttempt(int attempt) {
@@ -66,7 +59,7 @@ public final class KnownProgress {
         publishedEpoch = Math.max(publishedEpoch, epoch);
     }
 
-    public CheckpointId getHighestCommit() {
+    public CheckpointId getCommonCommit() {
         return highestCommit;
     }
 

@@ -299,11 +299,10 @@ public final class LogTrimmer {
     }
 
     private boolean isAborted(LogFile file) {
-        CheckpointId first = file.getMinCheckpoint();
-        return first != null
+        return file.getMinCheckpoint() != null
                 && !file.hasCopiedOutboxes()
                 && !file.hasUnreadableBytes()
-                && job.getProgress().areAborted(first, file.getMaxCheckpoint());
+                && file.getEntries().stream().allMatch(job::isAborted);
     }
 
     /** Until then, records that a later start can read may be the only copy. */

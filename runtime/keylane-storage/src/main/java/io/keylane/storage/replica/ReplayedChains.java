@@ -10,6 +10,7 @@ import java.util.List;
  * <p>Thread ownership: the log loop, during recovery.
  */
 final class ReplayedChains {
+    private final ShardReplica shard;
     private final ShardHistory history;
     private final List<ShardHistory> endedChains = new ArrayList<>();
 
@@ -17,6 +18,7 @@ final class ReplayedChains {
     final ShardReplica repairedShard;
 
     ReplayedChains(int jobId, ShardReplica shard) {
+        this.shard = shard;
         history = shard.getHistory();
         repairedShard = new ShardReplica(jobId, shard.getIndex());
         history.collectEndedChains(endedChains);
@@ -29,7 +31,9 @@ final class ReplayedChains {
         endedChains.add(repairedShard.getHistory());
         boolean hasGrown = true;
         while (hasGrown && history.getOutboxFloorEpoch() > progress.getPublishedEpoch()) {
-            hasGrown = endedChains.stream().anyMatch(chain -> history.tryPrependOutboxes(chain, progress));
+            hasGrown = endedChains.stream()
+                    .anyMatch(chain ->
+                            history.tryPrependOutboxes(chain, checkpoint -> progress.isCommitted(shard, checkpoint)));
         }
     }
 }

@@ -117,6 +117,14 @@ public final class SegmentApplier {
         }
     }
 
+    /** Likewise for one shard. A pin covers all shards, so it never appears for an epoch that one of them has committed. */
+    void raiseDirectiveEpoch(ShardReplica shard, long epoch) {
+        if (epoch > shard.directiveEpoch) {
+            shard.directiveEpoch = epoch;
+            isWaitingForDirective = false;
+        }
+    }
+
     void enqueueSegment(StagedSegment segment) {
         if (isStarted) {
             addToQueue(segment, segment.shard().generation);
@@ -164,7 +172,7 @@ public final class SegmentApplier {
         if (!log.isDurable(queued.segment.logEntry())) {
             return false;
         }
-        if (queued.segment.parent().epoch() <= directiveEpoch) {
+        if (queued.segment.parent().epoch() <= Math.max(directiveEpoch, queued.segment.shard().directiveEpoch)) {
             return true;
         }
         if (!isWaitingForDirective) {

@@ -72,8 +72,15 @@ public final class SegmentStager {
     public void handleRequest(String senderName, StageRequest request) {
         List<Segment> segments = request.decodeSegments();
         long entryCount = validateRequest(request, segments);
+        if (request.commonCommit() != null) {
+            job.learnCommonCommit(request.commonCommit());
+        }
         SegmentBatch batch = new SegmentBatch(
                 request.checkpoint(), request.parent(), request.watermark(), segments, request.positionChecksum());
+        if (batch.isPositionIntact()) {
+            // A full disk logs nothing until it has deleted the segments that this request proves aborted.
+            job.learnLineage(batch);
+        }
         PendingRequest pending =
                 new PendingRequest(senderName, request.client(), request.requestId(), context.getNanos(), batch);
         if (stageSegments(pending, job.isOverloaded())) {
@@ -183,7 +190,7 @@ public final class SegmentStager {
         // A committed segment is part of a catch-up, and no checkpoint waits for it.
         if (isOverloaded
                 || trimmer.isAwaitingFlush()
-                || (job.getProgress().isCommitted(batch.checkpoint()) && !trimmer.hasSpaceForRepair())) {
+                || (job.getProgress().isCommonCommit(batch.checkpoint()) && !trimmer.hasSpaceForRepair())) {
             // A refusal would open a gap, whose repair would fill the backlog again.
             holdOrphan(request);
             scheduleRetry();

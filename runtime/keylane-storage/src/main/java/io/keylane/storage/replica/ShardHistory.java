@@ -6,6 +6,7 @@ import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.storage.log.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,12 +110,12 @@ public final class ShardHistory {
     }
 
     /** Adds the earlier outboxes of another chain, if it leads to the committed checkpoint at {@code outboxFloorEpoch}. */
-    boolean tryPrependOutboxes(ShardHistory chain, KnownProgress progress) {
+    boolean tryPrependOutboxes(ShardHistory chain, Predicate<CheckpointId> isCommitted) {
         long epoch = outboxFloorEpoch;
         if (epoch <= chain.outboxFloorEpoch
                 || epoch > chain.tip.epoch()
                 || (epoch > chain.attemptParent.epoch()
-                        && !progress.isCommitted(new CheckpointId(chain.tip.attempt(), epoch)))) {
+                        && !isCommitted.test(new CheckpointId(chain.tip.attempt(), epoch)))) {
             return false;
         }
         outboxes.removeIf(outbox -> outbox.epoch <= epoch);

@@ -1,6 +1,7 @@
 package io.keylane.storage.replica;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.message.RepairMessage.PartPosition;
 import io.keylane.storage.log.LogEntry;
 import io.keylane.storage.log.SpillFile;
@@ -38,6 +39,7 @@ public final class ShardReplica {
     private final long storeShard;
     private final ShardHistory history = new ShardHistory();
 
+    final ShardLineage lineage = new ShardLineage();
     final ArrayDeque<StagedSegment> staged = new ArrayDeque<>(4);
 
     /** The committed segments that were logged during an import, until the applier gets them. */
@@ -65,6 +67,9 @@ public final class ShardReplica {
     List<String> peers = List.of();
     List<String> replicas = List.of();
     long generation;
+
+    /** The highest epoch that a directive has named for this shard beyond the job's common commit. */
+    long directiveEpoch = -1;
 
     /** The other replicas have reported runs, or log records that they keep, through this epoch. */
     long peerDurableEpoch;
@@ -235,8 +240,9 @@ public final class ShardReplica {
                 && !catchUpTarget.isAfter(applied);
     }
 
-    /** Returns whether the shard lacks a commit that it needs in order to catch up, or {@code overdueCommit}. */
-    public boolean isBehind(CheckpointId overdueCommit) {
-        return overdueCommit.isAfter(committed) || (catchUpTarget != null && catchUpTarget.isAfter(committed));
+    /** Returns whether the shard lacks a commit that it needs in order to catch up, or one of {@code overdue}. */
+    public boolean isBehind(ShardCommits overdue) {
+        return overdue.getCommit(index).isAfter(committed)
+                || (catchUpTarget != null && catchUpTarget.isAfter(committed));
     }
 }

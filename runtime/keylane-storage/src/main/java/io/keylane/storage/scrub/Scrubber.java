@@ -260,7 +260,7 @@ public final class Scrubber {
             postponeTarget(target);
         } else {
             // The request must reach each replica before that one applies the epoch. A stopped job has no lead.
-            JobControl.CommitRate rate = target.job.control.getCommitRate();
+            JobControl.CommitRate rate = target.job.control.getCommitRate(target.shard);
             long epoch = rate.epoch() + rate.recentEpochCount();
             DigestRequest request =
                     ReplicaComparison.createRequest(target.job.control, batchId, target.shard.getIndex(), epoch, false);
@@ -300,7 +300,7 @@ public final class Scrubber {
         }
         if (current.isAbandoned(context.getNanos(), TIMEOUT_NANOS)
                 || (control.isStalled()
-                        && control.getCommitRate().epoch()
+                        && control.getCommitRate(target.shard).epoch()
                                 < current.getRequest().epoch())) {
             postponeTarget(target);
             return true;

@@ -83,7 +83,7 @@ public final class SourceVerification {
 
     /** The request must reach each replica before that one applies the epoch, so each refusal extends the lead. */
     private ReplicaComparison createComparison() {
-        JobControl.CommitRate rate = control.getCommitRate();
+        JobControl.CommitRate rate = control.getCommitRate(shard);
         long epoch = rate.epoch() + (control.isStalled() ? 0 : rate.recentEpochCount() + refusalCount);
         return new ReplicaComparison(
                 ReplicaComparison.createRequest(control, random.nextLong(), shard.getIndex(), epoch, true),
@@ -99,7 +99,8 @@ public final class SourceVerification {
         boolean isPending = getResult() == Result.PENDING;
         boolean isRefused = listAwaitedNodes().stream().anyMatch(comparison::hasRefused);
         boolean isEpochUnreachable = control.isStalled()
-                && control.getCommitRate().epoch() < comparison.getRequest().epoch();
+                && control.getCommitRate(shard).epoch()
+                        < comparison.getRequest().epoch();
         if (isPending && (isRefused || isEpochUnreachable)) {
             refusalCount += isRefused ? 1 : 0;
             comparison = createComparison();

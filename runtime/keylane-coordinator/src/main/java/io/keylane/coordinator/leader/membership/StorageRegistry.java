@@ -365,7 +365,8 @@ public final class StorageRegistry {
                         job.getCompleted(),
                         job.recoveryPoint().publishedEpoch(),
                         job.pins(),
-                        job.recoveryPoint().getEventTime().getComparisonLimit()))
+                        job.recoveryPoint().getEventTime().getComparisonLimit(),
+                        new int[0]))
                 .toList();
         context.sendMessage(
                 report.endpoint().name(),
