@@ -10,3 +10,5 @@ Adding `EOFException` to the list was rejected, since HTTP clients throw it for 
 **Test.** `ParseErrorAttributionTest`, with the real parsers on foreign and random bytes.
 
 **Cost.** A decoder that runs one of these parsers directly on a socket gets the same exception from a closed connection, and must wrap it in a `ConnectorUnavailableException`.
+
+**Superseded in 0.4.0** by [declared invalid records](formats-1-outage-becomes-dead-letter.md).

@@ -16,3 +16,5 @@ A primitive that a constructor fills beside its setter, or whose class has `@Jso
 **Test.** `WrittenInputTest`.
 
 **Cost.** Such an object is bound twice, and once more per missing primitive; not measured. Complete input is bound once.
+
+**Superseded in 0.4.0:** [only an annotation makes a primitive optional](edges-6-setter-checks-range.md).

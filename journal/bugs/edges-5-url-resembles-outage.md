@@ -9,3 +9,5 @@
 **Test.** `FailureAttributionTest.attributesInvalidUrlToRecord`.
 
 **Cost.** None.
+
+**Superseded in 0.4.0** by [declared invalid records](formats-1-outage-becomes-dead-letter.md).

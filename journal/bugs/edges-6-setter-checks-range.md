@@ -15,3 +15,14 @@ An effect there shows that the setter keeps it, so the input has determined the 
 
 **Left.** A setter that discards all probes equals one without effect, so the field's name decides. It hides a missing number if it stores into another field, and a setter without effect beside a field of its name gets a 0 refused.
 `WrittenInputTest.refusesMissingPrimitiveWhoseSetterDiscardsAllProbes` is the expected failure.
+
+## Replaced in 0.4.0: only an annotation makes a primitive optional
+
+No set of probes is complete, and each called the job's setters with invented values. `DerivedFields` is deleted; its buffer remains as `BufferedObject`, for aliases.
+Two inferences of the same kind went with it: that a constructor has set a final field, and that a primitive without a getter is optional. The second read a missing amount as 0 if its accessor was not named like a getter.
+
+Stored values and keys never had this check, and `@JsonSetter(nulls = SKIP)` does not change their format.
+
+**Tests.** The `shop`, `transfer` and `limit` rows of `WrittenInputTest`, its `readsStoredValueWithoutPrimitive` and `keepsStoredFormatsIfPrimitiveBecomesOptional`.
+
+**Cost.** A derived or write-only primitive that input omits needs the annotation.

@@ -9,3 +9,5 @@
 **Test.** The `basket` row of `WrittenInputTest.acceptsValidInput`.
 
 **Cost.** That of edges-6.
+
+**Superseded in 0.4.0:** [only an annotation makes a primitive optional](edges-6-setter-checks-range.md).

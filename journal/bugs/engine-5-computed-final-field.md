@@ -9,3 +9,5 @@
 **Test.** The `transfer` row of `WrittenInputTest.acceptsValidInput`.
 
 **Cost.** None.
+
+**Superseded in 0.4.0:** [only an annotation makes a primitive optional](edges-6-setter-checks-range.md).

@@ -37,3 +37,28 @@ but the attempt after the restart has no control record.
 **Cost.** A record for which a codec throws a class of its own, also as a cause, or whose call always fails, now restarts the job until the code changes or the record is skipped.
 
 **Expected failures.** `RecordOutcomeTest.keepsRecordIfCodecReportsOutageAsInvalidRecord` and `FailureAttributionTest.keepsRecordIfOnlyTheMessageDescribesAnOutage`.
+
+## Replaced in 0.4.0: the job declares invalid records
+
+**Problem.** The lists above still lost valid records. A record serializer whose registry closed 40 connections discarded 40 of 100. The result also depended on the JIT compiler:
+HotSpot omits the stack trace of a frequent exception, which removed the evidence of a service.
+
+**Rule.** `DeadLetterPolicy` accepts only `InvalidRecordException`, `MalformedBytesException`, a source's `rejectRecord`, and what the job's predicate accepts. `FailureAttribution` and `ServiceEvidence` are deleted.
+
+| Question | Decision |
+|---|---|
+| Does a cause count? | No. A registry client may wrap the parse error of a response, and an `AsyncCallException` may too. |
+| Does the predicate cover codecs, or only functions? | All covered steps. One rule needs no wrapper around each serializer call, and serves the serdes of sources and sinks without more overloads. |
+| A constructor, setter, deserializer or Avro conversion of the job | It may call a service, so its exception is no parse error. `CodecException` adds the location, and the predicate receives its cause. |
+| A parse error of Jackson inside such code | It counts only if it comes from the parser of the record's bytes. |
+| Should `MalformedBytesException` extend the new class? | No. The new class extends `IllegalArgumentException`, which the formats threw before, and a multi-catch of both would no longer compile. |
+
+**Wrong guess.** Jackson seemed to report each invalid value as a `JsonProcessingException`. `InvalidValuesTest` crosses 59 types with 189 inputs, and found unchecked exceptions in about 20 types:
+huge exponents, times as arrays, paths, and null in a `TreeSet`. Each would have restarted the job for ever. The deserializers of those types now translate them.
+
+**Left.** Jackson itself turns any exception of a map key's constructor into a parse error. A codec that passes a service's response to a built-in format must wrap its `MalformedBytesException`.
+With a mapper that is not from `createMapperBuilder`, the unchecked exceptions above need the predicate.
+
+**Tests.** `RecordOutcomeTest.keepsRecordUnlessExceptionItselfDeclaresItInvalid` and `keepsRecordIfCodecReadsAClosedConnection`, `DeadLetterPolicyTest`, `JsonErrorsTest.passesOnUndeclaredExceptionOfDeserializer`.
+
+**Cost.** A job that rejected records with plain exceptions restarts at such a record until it declares them.

@@ -9,3 +9,5 @@
 **Test.** `JsonErrorsTest.confinesUncheckedExceptionOfDeserializerToItsLine`
 
 **Cost.** None.
+
+**Superseded in 0.4.0** by [declared invalid records](formats-1-outage-becomes-dead-letter.md).

@@ -9,3 +9,5 @@
 **Test.** `KafkaFormatsTest.rejectsUndecodableRecordButNotOneWhoseDecoderCannotReachAService`
 
 **Cost.** A decoder must throw a listed class, such as `MalformedBytesException`, to get a dead letter.
+
+**Superseded in 0.4.0** by [declared invalid records](formats-1-outage-becomes-dead-letter.md).

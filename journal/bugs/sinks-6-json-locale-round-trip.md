@@ -11,3 +11,7 @@
 **Test.** `AnnotatedInputTest`: `refusesLanguageTagThatCannotBeReadBack`, `keepsLanguageTagThroughInputStateAndOutput` and `readsStoredLocaleWithoutCorrection`. `failsToStoreLocaleWithOnlyScript` is expected to fail.
 
 **Cost.** These tags, which 0.2.0 accepted with a changed value, are malformed input. A corrected tag is parsed once more. Not measured.
+
+**Completed in 0.4.0.** `LocaleCheck` refuses the write of such a locale too, as a value, a key or a map key. Writing a language tag only for these locales was rejected:
+stored text with a hyphen is read without correction, so it would need a new format. Each written locale is parsed once; not measured.
+`AnnotatedInputTest.refusesToWriteLocaleThatCannotBeReadBack` replaces the expected failure, and `storesEachAvailableLocale` shows that no locale of the JDK is refused.

@@ -14,3 +14,5 @@ Keeping the record in both cases would restart a job with such a decoder for eve
 **Expected failure.** `FailureAttributionTest.keepsRecordIfDecoderParsesAClosedConnection`.
 
 **Cost.** An encoder that parses a truncated binary field of its record restarts the job, unless it throws `MalformedBytesException`.
+
+**Superseded in 0.4.0** by [declared invalid records](formats-1-outage-becomes-dead-letter.md).

@@ -11,3 +11,5 @@ Ignoring only a phrase that the input contains was rejected: a message may quote
 **Tests.** `FailureAttributionTest.attributesInvalidDataToRecord` and `JsonErrorsTest.ignoresOutageThatOnlyTheInputDescribes`.
 
 **Cost.** An outage that only a message describes becomes a dead letter, as in 0.2.0, if its class describes invalid data or it comes from a JSON deserializer. `FailureAttributionTest.keepsRecordIfOnlyTheMessageDescribesAnOutage` is its expected failure.
+
+**Superseded in 0.4.0** by [declared invalid records](formats-1-outage-becomes-dead-letter.md).

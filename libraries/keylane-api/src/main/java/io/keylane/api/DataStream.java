@@ -1,5 +1,8 @@
 package io.keylane.api;
 
+import io.keylane.api.graph.DeadLetterPolicy;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.FlatMapFunction;
@@ -43,12 +46,21 @@ public final class DataStream<T> {
     }
 
     /**
-     * Turns exceptions into dead letters, which the returned stream emits to {@code tag}. It covers the steps from the
-     * preceding sources or keyed operators to the following sinks or keyed operators: decoding, stateless functions, event
-     * time, key selection and serialization. By default, such an exception fails the job.
+     * Turns an {@link InvalidRecordException} or {@link MalformedBytesException} into a dead letter, which the returned
+     * stream emits to {@code tag}. It covers the steps from the preceding sources or keyed operators to the following sinks
+     * or keyed operators: decoding, stateless functions, event time, key selection and serialization. Any other exception
+     * fails the attempt. The side output must lead to a sink or a keyed operator.
      */
     public DataStream<T> withDeadLetters(SideOutput<DeadLetter> tag) {
-        return addOperation(new Operation.DeadLetters(tag));
+        return withDeadLetters(tag, exception -> false);
+    }
+
+    /**
+     * Like {@link #withDeadLetters(SideOutput)}, and also for each exception that {@code isInvalidRecord} accepts. It must
+     * not accept the exception of an outage, which would discard a valid record.
+     */
+    public DataStream<T> withDeadLetters(SideOutput<DeadLetter> tag, Predicate<? super Exception> isInvalidRecord) {
+        return addOperation(new Operation.DeadLetters(new DeadLetterPolicy(tag, isInvalidRecord)));
     }
 
     /** Returns the records that the operator which produces this stream emits to {@code tag}. */

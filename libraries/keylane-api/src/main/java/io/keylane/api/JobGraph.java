@@ -1,5 +1,6 @@
 package io.keylane.api;
 
+import io.keylane.api.function.SideOutput;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
 import io.keylane.api.graph.GraphInterceptor;
@@ -34,7 +35,35 @@ public final class JobGraph {
         if (graph.nodes.isEmpty()) {
             throw new IllegalArgumentException("Job '%s' has no source".formatted(job.getName()));
         }
+        graph.nodes.forEach(graph::checkDeadLettersConsumed);
         return graph;
+    }
+
+    private void checkDeadLettersConsumed(GraphNode node) {
+        SideOutput<?> tag = node.findDeadLetterTag();
+        if (tag != null && !isConsumed(node, tag)) {
+            String producer = node.operation() instanceof Operation.Process<?, ?, ?> process
+                    ? "operator '%s'".formatted(process.name())
+                    : "withDeadLetters";
+            throw new IllegalArgumentException(("The dead letters of tag='%s' reach no sink or keyed operator, and would be lost."
+                            + " Call getSideOutput(tag) on the stream that %s returns, and write the result to a sink")
+                    .formatted(tag.name(), producer));
+        }
+    }
+
+    /** Returns whether {@code tag}, or any output of {@code node} if that is null, leads to a sink or keyed operator. */
+    private boolean isConsumed(GraphNode node, @Nullable SideOutput<?> tag) {
+        return listConsumers(node, tag).stream()
+                .anyMatch(child -> child.operation() instanceof Operation.Write
+                        || child.operation() instanceof Operation.Process
+                        || isConsumed(child, null));
+    }
+
+    /** Returns the consumers of {@code tag}, or those of all outputs of {@code node} if it is null. */
+    public List<GraphNode> listConsumers(GraphNode node, @Nullable SideOutput<?> tag) {
+        return getNodes().stream().filter(child -> child.inputs().stream()
+                .anyMatch(input ->
+                        input.node().index() == node.index() && (tag == null || tag.equals(input.sideOutput())))).toList();
     }
 
     /** Adds a source. {@code name} identifies its offsets in checkpoints. */
@@ -118,9 +147,7 @@ public final class JobGraph {
     }
 
     private boolean feedsKeyedOperator(GraphNode node) {
-        return nodes.stream()
-                .filter(child ->
-                        child.inputs().stream().anyMatch(input -> input.node().index() == node.index()))
+        return listConsumers(node, null).stream()
                 .anyMatch(child -> child.operation() instanceof Operation.Process || feedsKeyedOperator(child));
     }
 

@@ -1,5 +1,8 @@
 package io.keylane.api;
 
+import java.util.function.Predicate;
+import io.keylane.api.graph.DeadLetterPolicy;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.Either;
 import io.keylane.api.function.KeyedFunction;
@@ -23,14 +26,14 @@ public final class KeyedStream<K, T> {
     private final Function<? super T, ? extends K> keySelector;
     private final Serializer<K> keySerializer;
     private final Serializer<T> recordSerializer;
-    private final @Nullable SideOutput<DeadLetter> deadLetters;
+    private final @Nullable DeadLetterPolicy deadLetters;
 
     KeyedStream(
             DataStream<T> input,
             Function<? super T, ? extends K> keySelector,
             Serializer<K> keySerializer,
             Serializer<T> recordSerializer,
-            @Nullable SideOutput<DeadLetter> deadLetters) {
+            @Nullable DeadLetterPolicy deadLetters) {
         this.input = input;
         this.keySelector = keySelector;
         this.keySerializer = keySerializer;
@@ -39,12 +42,20 @@ public final class KeyedStream<K, T> {
     }
 
     /**
-     * Makes an {@link Exception} from the keyed function discard the writes, timer changes and outputs of its record
-     * or timer, and emit a dead letter to {@code tag}. By default, it restarts the job from the last checkpoint. The
-     * operator also emits the failures of the steps that lead to it, as {@link DataStream#withDeadLetters} does.
+     * Makes an {@link InvalidRecordException} from the keyed function discard the writes, timer changes and outputs of its record
+     * or timer, and emit a dead letter to {@code tag}. Any other exception restarts the job from the last checkpoint. The
+     * operator also emits the failures of the steps that lead to it, as {@link DataStream#withDeadLetters(SideOutput)} does.
      */
     public KeyedStream<K, T> withDeadLetters(SideOutput<DeadLetter> tag) {
-        return new KeyedStream<>(input, keySelector, keySerializer, recordSerializer, tag);
+        return withDeadLetters(tag, exception -> false);
+    }
+
+    /**
+     * Like {@link #withDeadLetters(SideOutput)}, and also for each exception that {@code isInvalidRecord} accepts. It must
+     * not accept the exception of an outage, which would discard a valid record.
+     */
+    public KeyedStream<K, T> withDeadLetters(SideOutput<DeadLetter> tag, Predicate<? super Exception> isInvalidRecord) {
+        return new KeyedStream<>(input, keySelector, keySerializer, recordSerializer, new DeadLetterPolicy(tag, isInvalidRecord));
     }
 
     /**

@@ -1,5 +1,11 @@
 package io.keylane.avro;
 
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.data.TimeConversions;
+import org.apache.avro.Conversions;
+import java.util.Set;
+import io.keylane.api.serialization.CodecException;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.FormatHistory;
@@ -31,6 +37,9 @@ import org.apache.avro.specific.SpecificRecord;
 public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     static final String ENCODING = "avro";
 
+    /** The classes that enclose Avro's own conversions. */
+    private static final Set<Class<?>> AVRO_CONVERSIONS = Set.of(Conversions.class, TimeConversions.class);
+
     private final GenericData model;
     private final Schema schema;
     private final Schema writerSchema;
@@ -39,7 +48,7 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     // The model creates the records of the schema, which have type T. Avro applies no aliases to the same instance.
     @SuppressWarnings({"unchecked", "ReferenceEquality"})
-    private AvroFormat(GenericData model, Schema schema, Schema writerSchema) {
+    AvroFormat(GenericData model, Schema schema, Schema writerSchema) {
         this.model = model;
         this.schema = schema;
         this.writerSchema = writerSchema;
@@ -83,6 +92,11 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
             datumWriter.write(record, encoder);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        } catch (RuntimeException exception) {
+            if (InvalidRecordException.isDeclaredBy(exception) || hasCustomConversion()) {
+                throw exception;
+            }
+            throw new InvalidRecordException(describeError(exception), exception);
         }
     }
 
@@ -102,17 +116,35 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     /** Omits the check of strings, which stored values may never have had. */
     private T readRecord(ByteReader reader) {
         int length = reader.getRemainingBytes();
-        BinaryDecoder decoder =
-                DecoderFactory.get().binaryDecoder(reader.getArray(), reader.skipBytes(length), length, null);
+        int offset = reader.skipBytes(length);
+        BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(reader.getArray(), offset, length, null);
         try {
             T record = datumReader.read(null, decoder);
             if (decoder.isEnd()) {
                 return record;
             }
         } catch (IOException | RuntimeException exception) {
+            if (hasCustomConversion() && !InvalidRecordException.isDeclaredBy(exception)) {
+                checkEncoding(DecoderFactory.get().binaryDecoder(reader.getArray(), offset, length, null));
+                throw new CodecException("A conversion of schema=%s failed".formatted(schema.getFullName()), exception);
+            }
             throw createReadError(exception);
         }
         throw new MalformedBytesException("bytes follow the end of a %s record".formatted(schema.getFullName()));
+    }
+
+    /** The job's own conversion of a logical type may call a service, for example to decrypt a field. */
+    private boolean hasCustomConversion() {
+        return model.getConversions().stream().anyMatch(conversion -> !AVRO_CONVERSIONS.contains(conversion.getClass().getNestHost()));
+    }
+
+    /** Parses a record without any conversion. */
+    private void checkEncoding(BinaryDecoder decoder) {
+        try {
+            new GenericDatumReader<>(writerSchema, writerSchema, new GenericData()).read(null, decoder);
+        } catch (IOException | RuntimeException exception) {
+            throw createReadError(exception);
+        }
     }
 
     /** Returns Avro's JSON encoding. */
@@ -186,9 +218,10 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     }
 
     private MalformedBytesException createReadError(Exception cause) {
-        return new MalformedBytesException(
-                "not a valid %s record: %s"
-                        .formatted(schema.getFullName(), cause.getClass().getName()),
-                cause);
+        return new MalformedBytesException(describeError(cause), cause);
+    }
+
+    private String describeError(Exception cause) {
+        return "not a valid %s record: %s".formatted(schema.getFullName(), cause.getClass().getName());
     }
 }

@@ -1,5 +1,6 @@
 package io.keylane.avro;
 
+import io.keylane.api.function.InvalidRecordException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Set;
@@ -36,7 +37,7 @@ final class CheckedDatumWriter<T> extends GenericDatumWriter<T> {
                 || (schema.getType() == Schema.Type.FIXED
                         && datum instanceof GenericFixed fixed
                         && fixed.bytes().length != schema.getFixedSize())) {
-            throw new IllegalArgumentException("The Avro type %s cannot hold this value of class=%s"
+            throw new InvalidRecordException("The Avro type %s cannot hold this value of class=%s"
                     .formatted(schema.getName(), datum.getClass().getName()));
         }
         super.writeWithoutConversion(schema, datum, encoder);
@@ -68,7 +69,7 @@ final class CheckedDatumWriter<T> extends GenericDatumWriter<T> {
         GenericRecordBuilder builder = new GenericRecordBuilder(schema);
         for (Schema.Field field : record.getSchema().getFields()) {
             if (schema.getField(field.name()) == null) {
-                throw new IllegalArgumentException("The record has field='%s', which schema=%s lacks"
+                throw new InvalidRecordException("The record has field='%s', which schema=%s lacks"
                         .formatted(field.name(), schema.getFullName()));
             }
             builder.set(field.name(), record.get(field.pos()));

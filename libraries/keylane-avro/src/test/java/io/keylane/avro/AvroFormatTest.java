@@ -1,5 +1,10 @@
 package io.keylane.avro;
 
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.LogicalType;
+import org.apache.avro.Conversion;
+import io.keylane.api.serialization.CodecException;
+import io.keylane.api.function.InvalidRecordException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +47,38 @@ class AvroFormatTest {
 
         user.put("name", "a\ud83d");
         assertThatThrownBy(() -> NAME_FORMAT.toBytes(user)).hasMessageContaining("surrogate");
+    }
+
+    @Test
+    void declaresRecordInvalidThatViolatesItsSchema() {
+        assertThatThrownBy(() -> NAME_FORMAT.toBytes(new GenericData.Record(NAME_SCHEMA))).isInstanceOf(InvalidRecordException.class);
+    }
+
+    @Test
+    void separatesFailureOfCustomConversionFromMalformedBytes() {
+        var encrypted = new LogicalType("encrypted");
+        Schema schema = SchemaBuilder.record("User").fields().name("name").type(encrypted.addToSchema(Schema.create(Schema.Type.STRING))).noDefault().endRecord();
+        var model = new GenericData();
+        model.addLogicalTypeConversion(new Conversion<String>() {
+            @Override
+            public Class<String> getConvertedType() {
+                return String.class;
+            }
+
+            @Override
+            public String getLogicalTypeName() {
+                return encrypted.getName();
+            }
+
+            @Override
+            public String fromCharSequence(CharSequence value, Schema fieldSchema, LogicalType type) {
+                throw new IllegalArgumentException("Injected");
+            }
+        });
+        var format = new AvroFormat<GenericRecord>(model, schema, schema);
+
+        assertThatThrownBy(() -> format.fromBytes(NAME_FORMAT.toBytes(USER))).isInstanceOf(CodecException.class).hasRootCauseMessage("Injected");
+        assertThatThrownBy(() -> format.fromBytes(new byte[] {6})).isInstanceOf(MalformedBytesException.class);
     }
 
     @Test

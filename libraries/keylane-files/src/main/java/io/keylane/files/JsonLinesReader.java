@@ -1,5 +1,6 @@
 package io.keylane.files;
 
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceOutput;
@@ -170,21 +171,12 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         T record;
         try {
             record = lines.getValue(nextIndex);
-        } catch (MalformedBytesException | UnattributedException exception) {
+        } catch (MalformedBytesException | CodecException | UnattributedException exception) {
             String message = "%s, line %d: %s".formatted(batch.file, lineNumber, exception.getMessage());
-            if (exception instanceof UnattributedException && exception.getCause() instanceof Exception) {
-                // Unlike a ConnectorException, this restarts the job until the deserializer's outage has ended.
-                output.rejectRecord(
-                        batch.partition,
-                        lineNumber,
-                        lines.getLineText(nextIndex),
-                        new IllegalStateException(message, exception));
-                return;
-            }
-            // With that cause, the line can be skipped, but does not become a dead letter.
-            var failure = exception instanceof UnattributedException
-                    ? new ConnectorException(message, exception)
-                    : new ConnectorException(message);
+            // Unlike a ConnectorException, a CodecException restarts the job, since an outage may have caused it.
+            RuntimeException failure = exception instanceof CodecException
+                    ? new CodecException(message, exception)
+                    : new ConnectorException(message, exception);
             output.rejectRecord(batch.partition, lineNumber, lines.getLineText(nextIndex), failure);
             return;
         }

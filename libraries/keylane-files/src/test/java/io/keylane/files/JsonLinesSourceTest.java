@@ -1,5 +1,7 @@
 package io.keylane.files;
 
+import io.keylane.api.function.UnattributedException;
+import io.keylane.api.serialization.CodecException;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -13,7 +15,6 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
-import io.keylane.api.function.FailureAttribution;
 import io.keylane.json.JsonFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -259,7 +260,7 @@ class JsonLinesSourceTest {
 
         assertThatThrownBy(() -> readRows(file))
                 .hasMessage(file + ", line 2: java.lang.StackOverflowError")
-                .matches(FailureAttribution::isOutage, "is no dead letter");
+                .hasCauseInstanceOf(UnattributedException.class);
         assertThat(offsets).containsExactly(1L);
     }
 
@@ -268,9 +269,8 @@ class JsonLinesSourceTest {
         Path file = writeFile("rows.jsonl", FIRST_LINE + "\n{\"name\":\"outage\",\"amount\":1}\n" + SECOND_LINE);
 
         assertThatThrownBy(() -> readRows(file))
-                .isInstanceOf(IllegalStateException.class)
-                .hasMessageStartingWith(file + ", line 2: ")
-                .matches(FailureAttribution::isOutage, "is no dead letter");
+                .isInstanceOf(CodecException.class)
+                .hasMessageStartingWith(file + ", line 2: ");
         assertThat(offsets).containsExactly(1L);
     }
 

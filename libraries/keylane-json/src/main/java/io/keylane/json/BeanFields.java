@@ -1,7 +1,6 @@
 package io.keylane.json;
 
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
-import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -16,17 +15,14 @@ import com.fasterxml.jackson.databind.deser.CreatorProperty;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayBuilderDeserializer;
 import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayDeserializer;
-import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +73,7 @@ record BeanFields(
             if (!(property instanceof CreatorProperty)
                     && (context.getActiveView() == null || property.visibleInView(context.getActiveView()))
                     && (property.isRequired()
-                            || (isMandatoryPrimitive(property, description, config)
-                                    && !isSetByConstructor(property, deserializer)))) {
+                            || isMandatoryPrimitive(property, description, config))) {
                 mandatory.add(property);
             }
         }
@@ -108,20 +103,6 @@ record BeanFields(
                 : null;
     }
 
-    /** Returns the getter or field of {@code valueClass} that holds {@code property}, or null. */
-    @Nullable
-    AnnotatedMember findAccessor(SettableBeanProperty property, DeserializationConfig config) {
-        // The name of an unwrapped property has a prefix or suffix.
-        return config.introspect(config.constructType(valueClass)).findProperties().stream()
-                .filter(definition -> definition.getName().equals(property.getName())
-                        || (property.getMember() != null
-                                && property.getMember().equals(definition.getNonConstructorMutator())))
-                .map(BeanPropertyDefinition::getAccessor)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
-    }
-
     /** Returns null unless {@code typeInfo} puts a type id among the fields of the object itself. */
     static @Nullable String findTypeProperty(@Nullable JsonTypeInfo typeInfo) {
         return typeInfo != null
@@ -131,14 +112,7 @@ record BeanFields(
                 : null;
     }
 
-    /** Jackson can overwrite a final field, but a constructor with parameters has given it its value. */
-    private static boolean isSetByConstructor(SettableBeanProperty property, BeanDeserializerBase deserializer) {
-        return deserializer.getValueInstantiator().canCreateFromObjectWith()
-                && property.getMember() instanceof AnnotatedField field
-                && Modifier.isFinal(field.getModifiers());
-    }
-
-    /** A class must read what it writes, so a property that its own JSON may lack is optional. */
+    /** Only a declaration makes a primitive optional: of its null value, an injected value, or an omitted default. */
     private static boolean isMandatoryPrimitive(
             SettableBeanProperty property, BeanDescription description, DeserializationConfig config) {
         AnnotatedMember member = property.getMember();
@@ -150,33 +124,15 @@ record BeanFields(
         }
         var inclusion =
                 description.findPropertyInclusion(config.getDefaultPropertyInclusion(description.getBeanClass()));
-        boolean isWritten = false;
-        boolean writesOthers = false;
         for (BeanPropertyDefinition definition : description.findProperties()) {
             // The name of an unwrapped property has a prefix or suffix.
-            if (definition.getName().equals(property.getName())
-                    || (member != null && member.equals(definition.getNonConstructorMutator()))) {
-                if (isWritten(definition, description, config)) {
-                    isWritten = true;
-                    inclusion = inclusion.withOverrides(definition.findInclusion());
-                }
-            } else {
-                writesOthers |= isWritten(definition, description, config);
+            if (definition.couldSerialize() && (definition.getName().equals(property.getName())
+                    || (member != null && member.equals(definition.getNonConstructorMutator())))) {
+                inclusion = inclusion.withOverrides(definition.findInclusion());
             }
         }
-        return (isWritten || !writesOthers)
-                && inclusion.getValueInclusion() != Include.NON_DEFAULT
+        return inclusion.getValueInclusion() != Include.NON_DEFAULT
                 && inclusion.getValueInclusion() != Include.CUSTOM;
-    }
-
-    private static boolean isWritten(
-            BeanPropertyDefinition definition, BeanDescription description, DeserializationConfig config) {
-        AnnotatedMember accessor = definition.getAccessor();
-        var ignorals = config.getDefaultPropertyIgnorals(description.getBeanClass(), description.getClassInfo());
-        return accessor != null
-                && config.getAnnotationIntrospector().findPropertyAccess(definition.getPrimaryMember())
-                        != Access.WRITE_ONLY
-                && (ignorals == null || !ignorals.findIgnoredForSerialization().contains(definition.getName()));
     }
 
     private static Set<String> listWrittenNames(BeanDescription description, List<BeanPropertyDefinition> readable) {

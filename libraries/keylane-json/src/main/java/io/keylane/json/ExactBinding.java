@@ -1,5 +1,6 @@
 package io.keylane.json;
 
+import java.nio.file.Path;
 import com.fasterxml.jackson.annotation.JsonFormat.Value;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -46,6 +47,7 @@ final class ExactBinding extends BeanDeserializerModifier {
                         .setSerializerModifier(new LegacyTimes())
                         .addDeserializer(Number.class, new UntypedNumberDeserializer()))
                 .addModule(new SimpleModule(ZonedPatterns.class.getName()).setSerializerModifier(new ZonedPatterns()))
+                .addModule(new SimpleModule(LocaleCheck.class.getName()).setSerializerModifier(new LocaleCheck()))
                 .addModule(StoredKeyNumbers.createModule())
                 .addHandler(new FieldNameCheck.Collector())
                 // A lenient format reads 2026-02-31 as 2026-03-03.
@@ -105,7 +107,7 @@ final class ExactBinding extends BeanDeserializerModifier {
             return new StoredTextDeserializer();
         } else if (TimeDeserializer.isTimeClass(type)) {
             return new TimeDeserializer(deserializer, type);
-        } else if (deserializer instanceof FromStringDeserializer
+        } else if (deserializer instanceof FromStringDeserializer || type == Path.class
                 || type.getPackageName().equals("java.time")) {
             return new TextDeserializer(deserializer);
         }
@@ -139,6 +141,14 @@ final class ExactBinding extends BeanDeserializerModifier {
     private static final class UntypedNumberDeserializer extends JsonDeserializer<Number> {
         @Override
         public Number deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+try {
+return readNumber(parser, context);
+} catch (RuntimeException quotesValue) {
+throw RefusedValueException.forType(parser, Number.class);
+}
+}
+
+    private static Number readNumber(JsonParser parser, DeserializationContext context) throws IOException {
             boolean isWrittenText = parser.hasToken(JsonToken.VALUE_STRING) && StoredJsonDecoder.isStored(context);
             if (!parser.currentToken().isNumeric() && !isWrittenText) {
                 return (Number) context.handleUnexpectedToken(Number.class, parser);

@@ -18,7 +18,6 @@ import com.fasterxml.jackson.databind.deser.ValueInstantiator;
 import com.fasterxml.jackson.databind.deser.impl.NullsConstantProvider;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -124,8 +123,7 @@ final class FieldNameCheck extends DelegatingDeserializer {
     @Override
     public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
         if (!(_delegatee instanceof BeanDeserializerBase deserializer)
-                || parser.currentToken() == null
-                || DerivedFields.isProbing(context)) {
+                || parser.currentToken() == null) {
             return _delegatee.deserialize(parser, context);
         } else if (parser.currentToken().isScalarValue()) {
             return _delegatee.deserialize(
@@ -144,7 +142,6 @@ final class FieldNameCheck extends DelegatingDeserializer {
             throws IOException {
         if (_delegatee instanceof BeanDeserializerBase deserializer
                 && parser.currentToken() != null
-                && !DerivedFields.isProbing(context)
                 && !StoredJsonDecoder.isStored(context)) {
             BeanFields declared = getFields(deserializer, context);
             if (parser.isExpectedStartObjectToken()) {
@@ -213,14 +210,7 @@ final class FieldNameCheck extends DelegatingDeserializer {
     private @Nullable Object readObject(
             JsonParser source, BeanFields declared, @Nullable Object mergedBean, DeserializationContext context)
             throws IOException {
-        DerivedFields derived = DerivedFields.isEnabled(context)
-                        && (!declared.mandatoryProperties().isEmpty() || declared.hasAlternativeNames())
-                ? new DerivedFields(_delegatee, source, context)
-                : null;
-        if (derived != null && declared.hasAlternativeNames()) {
-            removeRedundantFields(source, declared, derived);
-        }
-        FieldTracker parser = FieldTracker.wrapParser(derived == null ? source : derived.createParser());
+        FieldTracker parser = FieldTracker.wrapParser(declared.hasAlternativeNames() && BufferedObject.isEnabled(context) ? removeRedundantFields(source, declared, context) : source);
         int outerCount = getIgnoredNames(context).size();
         int outerPartCount = UnwrappedFields.getPendingParts(context).size();
         Object bean = mergedBean == null
@@ -248,8 +238,7 @@ final class FieldNameCheck extends DelegatingDeserializer {
         }
         for (SettableBeanProperty property : declared.mandatoryProperties()) {
             if (isComplete
-                    && isMissing(property, declared, parser)
-                    && !isDerived(bean, property, declared, derived, context)) {
+                    && isMissing(property, declared, parser)) {
                 checkOptional(property, parser, context);
             }
         }
@@ -271,10 +260,11 @@ final class FieldNameCheck extends DelegatingDeserializer {
         }
     }
 
-    /** Leaves one field per property in {@code derived}, the last as in Jackson, unless that would discard a value. */
-    private void removeRedundantFields(JsonParser parser, BeanFields declared, DerivedFields derived)
+    /** Returns a parser with one field per property, the last as in Jackson, unless that would discard a value. */
+    private JsonParser removeRedundantFields(JsonParser parser, BeanFields declared, DeserializationContext context)
             throws IOException {
-        Map<String, Object> values = derived.readCanonicalValues(name -> findBoundProperty(name, declared) != null);
+        BufferedObject buffered = new BufferedObject(parser, context);
+        Map<String, Object> values = buffered.readCanonicalValues(name -> findBoundProperty(name, declared) != null);
         Map<String, String> retainedNames = new HashMap<>();
         Set<String> redundantNames = new HashSet<>();
         for (Map.Entry<String, Object> field : values.entrySet()) {
@@ -295,8 +285,9 @@ final class FieldNameCheck extends DelegatingDeserializer {
             }
         }
         if (!redundantNames.isEmpty()) {
-            derived.removeFields(redundantNames);
+            buffered.removeFields(redundantNames);
         }
+        return buffered.createParser();
     }
 
     private @Nullable SettableBeanProperty findBoundProperty(String name, BeanFields declared) {
@@ -331,28 +322,6 @@ final class FieldNameCheck extends DelegatingDeserializer {
 
     private boolean isAbsentPart(FieldTracker parser, BeanFields declared) {
         return unwrapper != null && declared.properties().stream().noneMatch(property -> isPresent(property, parser));
-    }
-
-    private static boolean isDerived(
-            @Nullable Object bean,
-            SettableBeanProperty property,
-            BeanFields declared,
-            @Nullable DerivedFields derived,
-            DeserializationContext context)
-            throws IOException {
-        if (bean == null || derived == null || property.isRequired()) {
-            return false;
-        }
-        AnnotatedMember accessor = declared.findAccessor(property, context.getConfig());
-        int ignoredCount = getIgnoredNames(context).size();
-        boolean isDerived = accessor != null && derived.isDerived(bean, property, accessor);
-        // The probe has reported the ignored fields again.
-        if (getIgnoredNames(context).size() > ignoredCount) {
-            getIgnoredNames(context)
-                    .subList(ignoredCount, getIgnoredNames(context).size())
-                    .clear();
-        }
-        return isDerived;
     }
 
     /** Compares the fields that no part of an object knows with the properties that any part lacks. */

@@ -1,5 +1,8 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.core.JsonParser;
+import io.keylane.api.serialization.CodecException;
+import io.keylane.api.function.InvalidRecordException;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
@@ -11,8 +14,6 @@ import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
-import io.keylane.api.function.FailureAttribution;
-import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -36,25 +37,25 @@ final class JsonErrors {
 
     private static final Pattern LIBRARY_CLASS = Pattern.compile("(java|jdk|sun|com\\.fasterxml)\\..*");
 
-    private static final int MAX_CAUSE_COUNT = 32;
-
     private JsonErrors() {}
 
     /** Returns what to throw for {@code exception}, which may come from a deserializer or setter of the job. */
-    static RuntimeException createReadError(Exception exception) {
-        if (FailureAttribution.isOutage(exception) || isOutageOfApplication(exception)) {
-            return new UnattributedException(exception);
-        }
-        return new MalformedBytesException(
-                exception instanceof IOException ioError ? describeError(ioError) : describeUnknownError(exception));
+    static RuntimeException createReadError(Exception exception, JsonParser inputParser) {
+        String message = exception instanceof IOException ioError ? describeError(ioError) : describeUnknownError(exception);
+        Exception applicationFailure = ApplicationFailures.findFailure(exception, inputParser);
+        return applicationFailure == null ? new MalformedBytesException(message) : new CodecException(message, applicationFailure);
     }
 
-    private static boolean isOutageOfApplication(Exception exception) {
-        return Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
-                .limit(MAX_CAUSE_COUNT)
-                .filter(cause ->
-                        !(cause instanceof JsonProcessingException || cause instanceof MalformedBytesException))
-                .anyMatch(FailureAttribution::suggestsOutage);
+    /** Returns what to throw for {@code exception}, which may come from a serializer or getter of the job. */
+    static RuntimeException createWriteError(IOException exception, Class<?> valueClass) {
+        String prefix = "Cannot write %s as JSON: ".formatted(valueClass.getName());
+        if (exception instanceof InvalidDefinitionException definition) {
+            return new IllegalArgumentException(prefix + definition.getOriginalMessage(), exception);
+        }
+        Exception applicationFailure = ApplicationFailures.findFailure(exception, null);
+        return applicationFailure == null
+                ? new InvalidRecordException(prefix + exception, exception)
+                : new CodecException(prefix + applicationFailure, applicationFailure);
     }
 
     static <T> T requireValue(@Nullable T value) {

@@ -1,5 +1,7 @@
 package io.keylane.json;
 
+import io.keylane.api.serialization.CodecException;
+import io.keylane.api.function.InvalidRecordException;
 import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -12,7 +14,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
@@ -125,7 +126,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
             try {
                 Objects.requireNonNull(storedDecoder.apply(new ByteReader(bytes)));
             } catch (MalformedBytesException exception) {
-                throw new IllegalArgumentException(
+                throw new InvalidRecordException(
                         "Cannot store %s, since its JSON cannot be read back: %s"
                                 .formatted(valueClass.getName(), exception.getMessage()),
                         exception);
@@ -153,7 +154,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         try {
             readValue(storedReader.forType(JsonNode.class), new ByteReader(json));
         } catch (MalformedBytesException exception) {
-            throw new IllegalArgumentException(
+            throw new InvalidRecordException(
                     "Cannot write %s as one line, since a raw value is not valid JSON: %s"
                             .formatted(valueClass.getName(), exception.getMessage()),
                     exception);
@@ -164,14 +165,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         try {
             return objectWriter.writeValueAsBytes(value);
         } catch (IOException exception) {
-            throw new IllegalArgumentException(
-                    "Cannot write %s as JSON: %s"
-                            .formatted(
-                                    valueClass.getName(),
-                                    exception instanceof InvalidDefinitionException definition
-                                            ? definition.getOriginalMessage()
-                                            : exception),
-                    exception);
+            throw JsonErrors.createWriteError(exception, valueClass);
         }
     }
 
@@ -187,12 +181,11 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
             return readValue(objectReader, reader);
         } catch (MalformedBytesException refusal) {
             String message = String.valueOf(refusal.getMessage());
-            if (!message.endsWith(FieldNameCheck.MISSING_VALUE)
-                    && !message.endsWith(FieldNameCheck.CONFLICTING_VALUES)
+            if (!message.endsWith(FieldNameCheck.CONFLICTING_VALUES)
                     && !message.contains(FieldNameCheck.REPEATED_PARAMETER)) {
                 throw refusal;
             }
-            return readValue(DerivedFields.enableProbes(objectReader), sameBytes);
+            return readValue(BufferedObject.enableBuffering(objectReader), sameBytes);
         }
     }
 
@@ -213,21 +206,18 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     private static <V> @Nullable V readNullableValue(ObjectReader objectReader, ByteReader reader) {
         int length = reader.getRemainingBytes();
         int offset = reader.skipBytes(length);
-        try {
-            if (objectReader.getAttributes().getAttribute(JsonFactory.class) instanceof JsonFactory storedFactory) {
-                try (JsonParser parser = storedFactory.createParser(reader.getArray(), offset, length)) {
-                    return objectReader.readValue(parser);
-                }
-            } else if (objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class)
-                    instanceof DuplicateFieldCheck check) {
-                try (JsonParser parser =
-                        check.wrapParser(objectReader.createParser(reader.getArray(), offset, length))) {
-                    return objectReader.readValue(parser);
-                }
+        var storedFactory = (JsonFactory) objectReader.getAttributes().getAttribute(JsonFactory.class);
+        var check = (DuplicateFieldCheck) objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class);
+        try (JsonParser parser = storedFactory != null
+                ? storedFactory.createParser(reader.getArray(), offset, length)
+                : objectReader.createParser(reader.getArray(), offset, length)) {
+            try {
+                return objectReader.readValue(storedFactory == null && check != null ? check.wrapParser(parser) : parser);
+            } catch (Exception exception) {
+                throw JsonErrors.createReadError(exception, parser);
             }
-            return objectReader.readValue(reader.getArray(), offset, length);
-        } catch (Exception exception) {
-            throw JsonErrors.createReadError(exception);
+        } catch (IOException unknownEncoding) {
+            throw new MalformedBytesException(JsonErrors.describeError(unknownEncoding));
         }
     }
 
@@ -308,7 +298,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
                 if (isEquivalent(json, toJson(value)) || isEquivalent(json, releasedWriter.writeValueAsString(value))) {
                     return value;
                 }
-            } catch (MalformedBytesException | IllegalArgumentException | IOException alsoRefused) {
+            } catch (MalformedBytesException | CodecException | IllegalArgumentException | IOException alsoRefused) {
                 // The first cause is the more precise one.
             }
             throw refusal;

@@ -1,5 +1,6 @@
 package io.keylane.json;
 
+import io.keylane.api.serialization.CodecException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.keylane.api.function.UnattributedException;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive lines of JSON, without the blank ones. Different threads may parse different blocks. Not thread-safe. */
@@ -27,7 +27,7 @@ public final class LineBlock<T> {
     private final long[] lineNumbers;
     private final List<@Nullable T> values;
     private final Map<Integer, String> errorsByIndex = new HashMap<>();
-    private final Map<Integer, Throwable> crashesByIndex = new HashMap<>();
+    private final Map<Integer, RuntimeException> failuresByIndex = new HashMap<>();
     private int lineCount;
 
     LineBlock(JsonFormat<T> format, Charset charset, int maxLineCount) {
@@ -67,13 +67,14 @@ public final class LineBlock<T> {
      * Requires {@link #parseLines}.
      *
      * @throws MalformedBytesException with the cause, if the line at {@code index} is not one valid value
-     * @throws UnattributedException if a deserializer threw an {@link Error}, such as a stack overflow, or reported an outage for that line
+     * @throws CodecException if the job's own code threw an exception that does not declare the line invalid
+     * @throws UnattributedException if a deserializer threw an {@link Error}, such as a stack overflow
      */
     public T getValue(int index) {
         T value = values.get(index);
-        Throwable crash = value == null ? crashesByIndex.get(index) : null;
-        if (crash != null) {
-            throw new UnattributedException(crash);
+        RuntimeException failure = value == null ? failuresByIndex.get(index) : null;
+        if (failure != null) {
+            throw failure;
         } else if (value == null) {
             throw new MalformedBytesException(String.valueOf(errorsByIndex.get(index)));
         }
@@ -125,13 +126,13 @@ public final class LineBlock<T> {
                             ? JsonErrors.INCOMPLETE_VALUE + " at the end of the line; JSON Lines has one value per line"
                             : message);
             return null;
-        } catch (UnattributedException exception) {
-            crashesByIndex.put(index, Objects.requireNonNull(exception.getCause()));
+        } catch (CodecException exception) {
+            failuresByIndex.put(index, exception);
             return null;
         } catch (OutOfMemoryError error) {
             throw error;
         } catch (Error error) {
-            crashesByIndex.put(index, error);
+            failuresByIndex.put(index, new UnattributedException(error));
             return null;
         }
     }

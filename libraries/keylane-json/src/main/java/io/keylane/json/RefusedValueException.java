@@ -10,4 +10,9 @@ final class RefusedValueException extends JsonMappingException {
     RefusedValueException(JsonParser parser, String message) {
         super(parser, message);
     }
+
+    /** Also replaces the unchecked exception of a deserializer that runs no code of the job. */
+    static RefusedValueException forType(JsonParser parser, Class<?> type) {
+        return new RefusedValueException(parser, "the value is not a valid " + type.getSimpleName());
+    }
 }

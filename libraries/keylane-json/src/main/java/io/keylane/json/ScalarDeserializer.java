@@ -128,7 +128,11 @@ final class ScalarDeserializer extends DelegatingDeserializer {
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-        return _delegatee.deserialize(checkInput(parser, context), context);
+        try {
+return _delegatee.deserialize(checkInput(parser, context), context);
+} catch (RuntimeException quotesValue) {
+throw RefusedValueException.forType(parser, scalarClass);
+}
     }
 
     @Override

@@ -102,7 +102,11 @@ final class StoredKeyNumbers {
         @Override
         public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
             if (!isStoredKey(context)) {
-                return super.deserialize(parser, context);
+                try {
+                    return super.deserialize(parser, context);
+                } catch (NumberFormatException quotesValue) {
+                    throw RefusedValueException.forType(parser, Number.class);
+                }
             }
             JsonNode node = readNode(parser, context);
             return handledType().isInstance(node) ? node : context.handleUnexpectedToken(handledType(), parser);

@@ -1,12 +1,12 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
-import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.IllformedLocaleException;
 import java.util.Locale;
@@ -33,15 +33,19 @@ final class TextDeserializer extends DelegatingDeserializer {
         boolean isText = parser.hasToken(JsonToken.VALUE_STRING);
         boolean isCoerced = _delegatee instanceof FromStringDeserializer
                 && (parser.currentToken().isNumeric() || parser.currentToken().isBoolean());
-        Object value = _delegatee.deserialize(parser, context);
+        Object value;
+try {
+value = _delegatee.deserialize(parser, context);
+} catch (ValueInstantiationException | RuntimeException quotesValue) {
+throw RefusedValueException.forType(parser, handledType());
+}
         if (StoredJsonDecoder.isStored(context)) {
             return value;
         } else if (value == null
                 || (isText && value instanceof TimeZone zone && isUnknownZone(zone, parser.getText()))
                 || isCoerced
                 || (isText && value instanceof UUID && !parser.getText().contains("-"))) {
-            throw new RefusedValueException(
-                    parser, "the value is not a valid " + handledType().getSimpleName());
+            throw RefusedValueException.forType(parser, handledType());
         }
         return isText && value instanceof Locale locale ? correctLocale(locale, parser.getText(), context) : value;
     }
@@ -67,20 +71,10 @@ final class TextDeserializer extends DelegatingDeserializer {
                 && !tagged.getVariant().isEmpty();
         if (tagged.getScript().isEmpty() && !tagged.hasExtensions() && !hasVariantAsCountry) {
             return locale;
-        } else if (!canReadBack(tagged, context)) {
-            throw new RefusedValueException(
-                    context.getParser(),
-                    "the language tag cannot be read back from the text of Locale.toString; use String");
+        } else if (!LocaleCheck.canReadBack(tagged)) {
+            throw new RefusedValueException(context.getParser(), LocaleCheck.UNREADABLE_LOCALE);
         }
         return tagged;
-    }
-
-    private static boolean canReadBack(Locale locale, DeserializationContext context) throws IOException {
-        TokenBuffer written = context.bufferForInputBuffering();
-        written.writeString(locale.toString());
-        return !locale.toString().isEmpty()
-                && locale.equals(FromStringDeserializer.findDeserializer(Locale.class)
-                        .deserialize(written.asParserOnFirstToken(), context));
     }
 
     /** {@link TimeZone#getTimeZone} returns GMT for any name that it does not know. */

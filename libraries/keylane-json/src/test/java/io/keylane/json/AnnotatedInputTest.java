@@ -1,5 +1,7 @@
 package io.keylane.json;
 
+import java.util.Comparator;
+import io.keylane.api.function.InvalidRecordException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,15 +195,30 @@ class AnnotatedInputTest {
         }
     }
 
-    /** Expected to fail: the stored text is that of {@code Locale.toString}, on which stored keys depend. */
-    @Test
-    void failsToStoreLocaleWithOnlyScript() {
+    @ParameterizedTest
+    @ValueSource(strings = {"und-Latn", "x-foo", "en-US-u-ca-gregory-x-foo"})
+    void refusesToWriteLocaleThatCannotBeReadBack(String tag) {
         var format = JsonFormat.forClass(Locales.class);
-        var value = new Locales(Locale.forLanguageTag("und-Latn"), Map.of());
+        Locale locale = Locale.forLanguageTag(tag);
 
-        Locales restored = format.fromBytes(format.toBytes(value));
+        for (var serializer : List.of(format, format.withFormatHistory(List.of(format.getValueFormat())), format.withStoredKeyFormat(format.getKeyFormat()))) {
+            for (var value : List.of(new Locales(locale, Map.of()), new Locales(Locale.US, createNames(locale)))) {
+                assertThatThrownBy(() -> serializer.toBytes(value))
+                        .isInstanceOf(InvalidRecordException.class)
+                        .hasMessageContaining("Locale.toString");
+            }
+        }
+    }
 
-        assertThatThrownBy(() -> assertThat(restored).isEqualTo(value)).isInstanceOf(AssertionError.class);
+    @Test
+    void storesEachAvailableLocale() {
+        var format = JsonFormat.forClass(Locales.class);
+        Serializer<Locales> stored = format.withFormatHistory(List.of(format.getValueFormat()));
+
+        for (Locale locale : Locale.getAvailableLocales()) {
+            var expected = new Locales(locale, createNames(locale));
+            assertThat(stored.fromBytes(stored.toBytes(expected))).isEqualTo(expected);
+        }
     }
 
     @ParameterizedTest
@@ -218,5 +235,12 @@ class AnnotatedInputTest {
                 .isEqualTo(expected);
         assertThat(format.withStoredKeyFormat(format.getKeyFormat()).fromBytes(bytes))
                 .isEqualTo(expected);
+    }
+
+    /** A locale has no natural order, by which the writer could sort the keys. */
+    private static Map<Locale, String> createNames(Locale locale) {
+        Map<Locale, String> names = new TreeMap<>(Comparator.comparing(Locale::toLanguageTag));
+        names.put(locale, "a");
+        return names;
     }
 }

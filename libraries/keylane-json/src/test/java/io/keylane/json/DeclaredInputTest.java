@@ -1,5 +1,7 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -119,11 +121,15 @@ class DeclaredInputTest {
     @JsonIgnoreProperties(value = "legacy", allowSetters = true)
     static final class Unwritten {
         public long cents;
+
+        @JsonSetter(nulls = Nulls.SKIP)
         public long legacy;
 
         @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+        @JsonSetter(nulls = Nulls.SKIP)
         public long secret;
 
+        @JsonSetter(nulls = Nulls.SKIP)
         public void setEuros(long euros) {
             cents = 100 * euros;
         }

@@ -1,5 +1,9 @@
 package io.keylane.json;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.keylane.api.function.InvalidRecordException;
+import io.keylane.api.serialization.CodecException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +14,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -34,6 +37,9 @@ class JsonErrorsTest {
                 case 'i' -> throw new IOException(text);
                 case 'p' -> throw new JsonParseException(parser, "Illegal " + text);
                 case 'm' -> throw new MalformedBytesException(text);
+                case 'v' -> throw new InvalidRecordException(text);
+                case 'h' -> new Account(new ObjectMapper().readValue("<html>", Long.class));
+                case 'e' -> new Account(new ObjectMapper().readValue("", Long.class));
                 case 'o' -> throw new ConnectException(text);
                 case 'r' -> throw new IllegalArgumentException(new ConnectException());
                 case 'S' -> throw new IllegalArgumentException("Unknown account: " + text);
@@ -70,9 +76,7 @@ class JsonErrorsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "{\"card\":\"4111 x\"}",
-                "{\"account\":\"4111 x\"}",
-                "{\"account\":\"i4111\"}",
+                "{\"account\":\"v4111\"}",
                 "{\"account\":\"p4111\"}",
                 "{\"account\":\"m4111\"}",
                 "{\"amount\":4111e99999999999}",
@@ -90,6 +94,15 @@ class JsonErrorsTest {
                 .hasMessageNotContaining("4111");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"card\":\"4111 x\"}", "{\"account\":\"4111 x\"}", "{\"account\":\"i4111\"}"})
+    void omitsValueFromFailureOfApplication(String json) {
+        assertThatThrownBy(() -> JsonFormat.forClass(Payment.class).fromBytes(json.getBytes(UTF_8)))
+                .isInstanceOf(CodecException.class)
+                .hasMessageContaining("at JsonErrorsTest.java")
+                .hasMessageNotContaining("4111");
+    }
+
     @Test
     void confinesUncheckedExceptionOfDeserializerToItsLine() throws IOException {
         var input = new ByteArrayInputStream("\"1\"\n\"n/a\"\n\"3\"\n".getBytes(UTF_8));
@@ -98,22 +111,22 @@ class JsonErrorsTest {
         lines.parseLines();
 
         assertThatThrownBy(() -> lines.getValue(1))
-                .isInstanceOf(MalformedBytesException.class)
+                .isInstanceOf(CodecException.class)
                 .hasMessageContaining("NumberFormatException at JsonErrorsTest.java");
         assertThat(lines.getValue(2)).isEqualTo(new Account(3));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\"outage\"", "\"registry\""})
-    void distinguishesOutageOfDeserializerFromMalformedBytes(String json) {
-        assertThatThrownBy(() -> JsonFormat.forClass(Account.class).fromBytes(json.getBytes(UTF_8)))
-                .isInstanceOf(UnattributedException.class);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"\"HTTP 503\"", "\"Service unavailable\""})
-    void ignoresOutageThatOnlyTheInputDescribes(String json) {
-        assertThatThrownBy(() -> JsonFormat.forClass(Account.class).fromBytes(json.getBytes(UTF_8)))
-                .isInstanceOf(MalformedBytesException.class);
+    @CsvSource({
+        "outage, java.net.ConnectException",
+        "registry, java.lang.IllegalArgumentException",
+        "Service unavailable, java.lang.IllegalArgumentException",
+        "html response, com.fasterxml.jackson.core.JsonParseException",
+        "empty response, com.fasterxml.jackson.databind.exc.MismatchedInputException"
+    })
+    void passesOnUndeclaredExceptionOfDeserializer(String text, Class<? extends Exception> expectedClass) {
+        assertThatThrownBy(() -> JsonFormat.forClass(Account[].class).fromJson("[\"" + text + "\"]"))
+                .isInstanceOf(CodecException.class)
+                .hasCauseExactlyInstanceOf(expectedClass);
     }
 }

@@ -1,9 +1,8 @@
 package io.keylane.json;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -69,6 +68,7 @@ class WrittenInputTest {
             return cents / 100;
         }
 
+        @JsonSetter(nulls = Nulls.SKIP)
         public void setEuros(long euros) {
             cents = Math.multiplyExact(100, euros);
         }
@@ -81,6 +81,7 @@ class WrittenInputTest {
             return cents == 0;
         }
 
+        @JsonSetter(nulls = Nulls.SKIP)
         public void setFree(boolean ignored) {}
     }
 
@@ -132,11 +133,8 @@ class WrittenInputTest {
             return items.size();
         }
 
-        public void setItemCount(int capacity) {
-            if (capacity > 1 << 20) {
-                throw new OutOfMemoryError("capacity=" + capacity);
-            }
-        }
+        @JsonSetter(nulls = Nulls.SKIP)
+        public void setItemCount(int ignored) {}
     }
 
     static final class Merchant {
@@ -207,6 +205,7 @@ class WrittenInputTest {
             return sum;
         }
 
+        @JsonSetter(nulls = Nulls.SKIP)
         public void setTotal(long ignored) {}
 
         @JsonSetter(nulls = Nulls.SKIP)
@@ -218,6 +217,7 @@ class WrittenInputTest {
             return discountCents > 0;
         }
 
+        @JsonSetter(nulls = Nulls.SKIP)
         public void setDiscounted(boolean ignored) {}
 
         public void setRefundId(String id) {
@@ -228,6 +228,7 @@ class WrittenInputTest {
             return refunded;
         }
 
+        @JsonSetter(nulls = Nulls.SKIP)
         public void setRefunded(boolean ignored) {}
     }
 
@@ -269,7 +270,33 @@ class WrittenInputTest {
         }
     }
 
+    static final class AnnotatedTransfer {
+        public final long amount;
+
+        @JsonSetter(nulls = Nulls.SKIP)
+        public final boolean refund;
+
+        @JsonCreator
+        AnnotatedTransfer(@JsonProperty("amount") long amount) {
+            this.amount = amount;
+            refund = amount < 0;
+        }
+    }
+
+    static final class Limit {
+        public String text;
+
+        public void setCents(long cents) {
+            text = Long.toString(cents);
+        }
+    }
+
+    record Tip(@JsonSetter(nulls = Nulls.AS_EMPTY) long cents) {}
+
     record Input(
+            Tip tip,
+            Limit limit,
+            AnnotatedTransfer annotated,
             Transfer transfer,
             Basket basket,
             Visit visit,
@@ -311,16 +338,13 @@ class WrittenInputTest {
             "date":"2026-03-02T03:04:05.678+00:00"            | "2026-03-02T03:04:05.678Z"
             "date":"2026-03-02T03:04:05.678+0100"             | "2026-03-02T02:04:05.678Z"
             "price":{"quantity":1,"cents":250,"rate":0.10}    | "cents":250,"euros":2,"free":false,"quantity":1,"rate":0.10
-            "price":{"quantity":1,"euros":2,"cent":1}         | "cents":200
-            "prices":[{"text":"0.00","quantity":1}]           | "cents":0,"euros":0,"free":true
             "order":{"cardId":"a","other":1}                  | "cardId":"a"
             "order":{"cents":2,"fee_amount":3,"other":1}      | "fee_amount":3
             "cart":{"items":["book"]}                         | "itemCount":1
             "basket":{"items":[5,-5]}                         | "total":0
-            "transfer":{"amount":-5}                          | "refund":true
+            "annotated":{"amount":-5}                         | "refund":true
+            "tip":{}                                          | "tip":{"cents":0}
             "cart":{"items":[]}                               | "itemCount":0
-            "merchant":{"categoryText":"5411","side":"B"}     | "category":5411
-            "merchant":{"categoryText":"0","side":"B"}        | "category":0
             "invoice":{"net_amounts":1}                       | "net_amount":null
             "reading":{"level":1,"timeMillis":1500}           | "level":100,"timeMillis":1000
             "week":"2026-W10-1"                               | "2026-W10-1"
@@ -338,7 +362,7 @@ class WrittenInputTest {
             "cashback":{}                          | 'cashback.cents': the value is missing
             "date":"2026-03-02T03:04:05.678+05:30" | expected the pattern
             "date":"2026-03-02T03:04:05.678Z00"    | expected the pattern
-            "price":{"euros":2}                    | 'price.quantity': the value is missing
+            "price":{"cents":2}                    | 'price.quantity': the value is missing
             "price":{"quantity":1}                 | 'price.cents': the value is missing
             "price":{"cents":1,"quantity":1.5}     | 'price.quantity': the value is not a valid
             "payment":{"cents":1,"x_cnets":1}      | the unknown field 'x_cnets'
@@ -356,18 +380,31 @@ class WrittenInputTest {
             "terminal":{"name":"a"}                | 'terminal.category': the value is missing
             "reading":{"level":1}                  | 'reading.timeMillis': the value is missing
             "reading":{"timeMillis":1}             | 'reading.level': the value is missing
+            "shop":{}                              | 'shop.category': the value is missing
+            "transfer":{"amount":-5}               | 'transfer.refund': the value is missing
+            "limit":{"text":"a"}                   | 'limit.cents': the value is missing
+            "prices":[{"text":"0.00","quantity":1}] | 'prices[0].cents': the value is missing
             "weekYear":"2026-03-02"                | Y is the week-based year
             """)
     void refusesIncompleteOrChangedValue(String field, String expectedCause) {
-        assertThatThrownBy(() -> FORMAT.fromJson("{" + field + "}")).hasMessageContaining(expectedCause);
+        assertThatThrownBy(() -> FORMAT.fromBytes(("{" + field + "}").getBytes(StandardCharsets.UTF_8))).hasMessageContaining(expectedCause);
     }
 
-    /** Expected to fail: for each probe, this setter equals one without effect beside a derived getter. */
     @Test
-    void refusesMissingPrimitiveWhoseSetterDiscardsAllProbes() {
-        Throwable refusal = catchThrowable(() -> FORMAT.fromJson("{\"shop\":{}}"));
+    void readsStoredValueWithoutPrimitive() {
+        var stored = FORMAT.withFormatHistory(List.of(FORMAT.getValueFormat()));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(refusal).hasMessageContaining("the value is missing"));
+        Input input = stored.fromBytes("{\"transfer\":{\"amount\":-5},\"limit\":{}}".getBytes(StandardCharsets.UTF_8));
+
+        assertThat(input.transfer().refund).isTrue();
+    }
+
+    @Test
+    void keepsStoredFormatsIfPrimitiveBecomesOptional() {
+        var mandatory = io.keylane.json.JsonFormat.forClass(Transfer.class);
+        var optional = io.keylane.json.JsonFormat.forClass(AnnotatedTransfer.class);
+
+        assertThat(optional.getValueFormat()).isEqualTo(mandatory.getValueFormat());
+        assertThat(optional.getKeyFormat()).isEqualTo(mandatory.getKeyFormat());
     }
 }

@@ -1,5 +1,7 @@
 package io.keylane.kafka;
 
+import io.keylane.api.serialization.CodecException;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionBoundary;
@@ -8,9 +10,7 @@ import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
-import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.function.UnattributedException;
-import io.keylane.api.serialization.MalformedBytesException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -120,13 +120,9 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             try {
                 decoded = output.isSkipped(partition, offset) ? null : decoder.decodeRecord(record);
             } catch (Exception exception) {
-                boolean isInvalid = FailureAttribution.isInvalidData(exception);
-                RuntimeException failure = isInvalid && exception instanceof MalformedBytesException
+                RuntimeException failure = InvalidRecordException.isDeclaredBy(exception)
                         ? new ConnectorException(describeRecord(record) + exception.getMessage(), exception)
-                        : new IllegalStateException(describeRecord(record) + exception, exception);
-                if (!isInvalid) {
-                    throw failure;
-                }
+                        : new CodecException(describeRecord(record) + exception, exception);
                 output.rejectRecord(partition, offset, record, failure);
                 return;
             } catch (OutOfMemoryError error) {

@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.MalformedBytesException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -8,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface KafkaDecoder<T> {
     /**
-     * Returns null to skip {@code record}. An exception that describes invalid data, such as {@link
-     * MalformedBytesException} or {@link IllegalArgumentException}, becomes a dead letter if the job has them. Otherwise a
-     * {@link MalformedBytesException} stops the job. Any other exception restarts it, since a registry may be at fault.
+     * Returns null to skip {@code record}. An {@link InvalidRecordException} or {@link MalformedBytesException} becomes a
+     * dead letter if the job has them, and otherwise stops it. Any other exception restarts the job, since a registry may be
+     * at fault, unless the predicate of {@code withDeadLetters} accepts it.
      */
     @Nullable
     T decodeRecord(ConsumerRecord<byte[], byte[]> record);

@@ -1,5 +1,7 @@
 package io.keylane.kafka;
 
+import java.util.function.Predicate;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
@@ -12,11 +14,13 @@ public final class SerdeFormat<T> implements Serializer<T> {
     private final String name;
     private final org.apache.kafka.common.serialization.Serializer<T> serializer;
     private final Deserializer<T> deserializer;
+    private final Predicate<? super Exception> isInvalidRecord;
 
-    private SerdeFormat(String name, Serde<T> serde) {
+    private SerdeFormat(String name, Serde<T> serde, Predicate<? super Exception> isInvalidRecord) {
         this.name = name;
         this.serializer = serde.serializer();
         this.deserializer = serde.deserializer();
+        this.isInvalidRecord = isInvalidRecord;
     }
 
     /**
@@ -25,12 +29,26 @@ public final class SerdeFormat<T> implements Serializer<T> {
      * @param name identifies the format of stored state, and is the topic that the serde receives
      */
     public static <T> SerdeFormat<T> forSerde(String name, Serde<T> serde) {
-        return new SerdeFormat<>(name, serde);
+        return forSerde(name, serde, exception -> false);
+    }
+
+    /**
+     * Like {@link #forSerde(String, Serde)}, for a job with dead letters.
+     *
+     * @param isInvalidRecord selects the exceptions of {@code serde} that are due to its input, and not to an outage
+     */
+    public static <T> SerdeFormat<T> forSerde(String name, Serde<T> serde, Predicate<? super Exception> isInvalidRecord) {
+        return new SerdeFormat<>(name, serde, isInvalidRecord);
     }
 
     @Override
     public void write(T value, ByteWriter writer) {
-        byte[] bytes = serializer.serialize(name, value);
+        byte[] bytes;
+        try {
+            bytes = serializer.serialize(name, value);
+        } catch (RuntimeException exception) {
+            throw translateException(exception);
+        }
         if (bytes == null) {
             throw new IllegalArgumentException("The serde name='%s' has serialized a value to null".formatted(name));
         }
@@ -39,7 +57,12 @@ public final class SerdeFormat<T> implements Serializer<T> {
 
     @Override
     public T read(ByteReader reader) {
-        T value = deserializer.deserialize(name, reader.readBytes(reader.getRemainingBytes()));
+        T value;
+        try {
+            value = deserializer.deserialize(name, reader.readBytes(reader.getRemainingBytes()));
+        } catch (RuntimeException exception) {
+            throw translateException(exception);
+        }
         if (value == null) {
             throw new SerializationException("The serde name='%s' has deserialized bytes to null".formatted(name));
         }
@@ -49,5 +72,11 @@ public final class SerdeFormat<T> implements Serializer<T> {
     @Override
     public String getFormat() {
         return "serde:" + name;
+    }
+
+    private RuntimeException translateException(RuntimeException exception) {
+        return isInvalidRecord.test(exception)
+                ? new InvalidRecordException("The serde name='%s' refused a value with %s".formatted(name, exception.getClass().getName()), exception)
+                : exception;
     }
 }

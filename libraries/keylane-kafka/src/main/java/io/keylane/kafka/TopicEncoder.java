@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.kafka.client.ClusterMonitor;
 import io.keylane.kafka.client.ClusterView;
@@ -108,12 +109,12 @@ final class TopicEncoder {
         long maxBatchBytes = Math.min(settings.maxMessageBytes(), maxRequestBytes);
         long maxRecordBytes = maxBatchBytes - maxBatchBytes / EXPANSION_DIVISOR - BATCH_OVERHEAD_BYTES;
         if (record.getRecordBytes() > maxRecordBytes) {
-            throw new IllegalArgumentException(("A record for Kafka topic '%s' has recordBytes=%d, but"
+            throw new InvalidRecordException(("A record for Kafka topic '%s' has recordBytes=%d, but"
                             + " max.message.bytes and max.request.size allow at most %d")
                     .formatted(topic, record.getRecordBytes(), maxRecordBytes));
         }
         if (settings.isCompacted() && !record.hasKey()) {
-            throw new IllegalArgumentException(
+            throw new InvalidRecordException(
                     "A record for the compacted Kafka topic '%s' must have a key".formatted(topic));
         }
     }

@@ -1,5 +1,7 @@
 package io.keylane.kafka;
 
+import io.keylane.api.serialization.CodecException;
+import io.keylane.api.function.InvalidRecordException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,32 +90,21 @@ class KafkaFormatsTest extends BrokerFixture {
     }
 
     @Test
-    void rejectsUndecodableRecordButNotOneWhoseDecoderCannotReachAService() throws InterruptedException {
-        publishRecords(
-                KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING),
-                "1",
-                "12345678");
-        acceptsRejections = true;
+    void passesOnUndeclaredExceptionOfDecoder() {
+        publishRecords(KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING), "1");
 
-        assertThat(readRecords(source.decodeValues(Serdes.Long()), 1)).hasSize(1);
-        assertThatThrownBy(() -> readRecords(
-                        source.decodeRecords(record -> {
-                            throw new UncheckedIOException(new ConnectException("Injected"));
-                        }),
-                        1))
-                .hasRootCauseInstanceOf(ConnectException.class);
-        for (Exception outage : List.of(new IOException("Status 503"), new IllegalStateException("No registry"))) {
+        for (RuntimeException outage : List.of(
+                new UncheckedIOException(new ConnectException("Injected")),
+                new SerializationException("Cannot fetch the schema", new IOException("Status 503")),
+                new IllegalArgumentException("Unknown schema id"))) {
             assertThatThrownBy(() -> readRecords(
                             source.decodeRecords(record -> {
-                                if (record.offset() == 0) {
-                                    throw new SerializationException("Cannot fetch the schema", outage);
-                                }
-                                return record;
+                                throw outage;
                             }),
                             1))
-                    .hasRootCause(outage);
+                    .isInstanceOf(CodecException.class)
+                    .hasCause(outage);
         }
-        assertThat(rejectedOffsets).containsExactly(0L);
     }
 
     @Test
@@ -142,7 +133,7 @@ class KafkaFormatsTest extends BrokerFixture {
                     record.value()[0] = 'x';
                     record.headers().add("decoded", null);
                     if (record.offset() == 0) {
-                        throw new IllegalArgumentException("Injected");
+                        throw new InvalidRecordException("Injected");
                     }
                     return record;
                 }),
@@ -161,6 +152,15 @@ class KafkaFormatsTest extends BrokerFixture {
         assertThat(format.toBytes(5L)).isEqualTo(Serializers.LONG.toBytes(5L));
         assertThat(format.fromBytes(format.toBytes(5L))).isEqualTo(5L);
         assertThat(format.getFormat()).isEqualTo("serde:totals");
+    }
+
+    @Test
+    void translatesOnlySelectedExceptionsOfSerde() {
+        SerdeFormat<Long> format = SerdeFormat.forSerde("totals", Serdes.Long(), SerializationException.class::isInstance);
+
+        assertThatThrownBy(() -> format.fromBytes(new byte[1])).isInstanceOf(InvalidRecordException.class);
+        assertThatThrownBy(() -> SerdeFormat.forSerde("totals", Serdes.Long()).fromBytes(new byte[1]))
+                .isInstanceOf(SerializationException.class);
     }
 
     @SafeVarargs

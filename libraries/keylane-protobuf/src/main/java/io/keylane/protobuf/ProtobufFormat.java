@@ -1,5 +1,6 @@
 package io.keylane.protobuf;
 
+import io.keylane.api.function.InvalidRecordException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -39,7 +40,7 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
     @Override
     public void write(T message, ByteWriter writer) {
         if (!message.isInitialized()) {
-            throw new IllegalArgumentException(
+            throw new InvalidRecordException(
                     "Cannot write a %s message that lacks a required field, since it could not be read"
                             .formatted(descriptor.getFullName()));
         }

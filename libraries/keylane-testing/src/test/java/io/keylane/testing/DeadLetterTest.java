@@ -1,5 +1,6 @@
 package io.keylane.testing;
 
+import io.keylane.api.function.InvalidRecordException;
 import static io.keylane.testing.GraphJob.keyEvents;
 import static io.keylane.testing.GraphJob.readEvents;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,10 +71,10 @@ class DeadLetterTest {
         assertThat(harness.getOutput(Long.class)).containsExactly(2L);
         assertThat(harness.getOutput(String.class))
                 .containsExactly(
-                        "events 0/1 ArithmeticException",
-                        "events 0/2 ArithmeticException",
-                        "events 0/3 ArithmeticException",
-                        "count 0/4 NullPointerException");
+                        "events 0/1 InvalidRecordException",
+                        "events 0/2 InvalidRecordException",
+                        "events 0/3 InvalidRecordException",
+                        "count 0/4 InvalidRecordException");
         assertThat(harness.getRecordCount(RecordOutcome.DEAD_LETTERED)).isEqualTo(4);
     }
 
@@ -92,7 +93,7 @@ class DeadLetterTest {
 
         harness.addPartitionRecords("second", 2, List.of(new Event("a", 0), new Event("a", 1)));
 
-        assertThat(harness.getOutput(String.class)).containsExactly("forward 2/1 ArithmeticException");
+        assertThat(harness.getOutput(String.class)).containsExactly("forward 2/1 InvalidRecordException");
     }
 
     @Test
@@ -100,13 +101,13 @@ class DeadLetterTest {
         JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
                     DataStream<Event> events = readEvents(graph, "events").withDeadLetters(DEAD);
                     events.union(events.getSideOutput(DEAD).map(letter -> (Event) letter.input()))
-                            .map(event -> failAt(event, 1));
+                            .map(event -> failAt(event, 1)).writeTo(Placeholders.createSink());
                 }))
                 .start();
 
         harness.addRecords("events", new Event("a", 1));
 
-        assertThatThrownBy(harness::runUntilIdle).hasCauseInstanceOf(ArithmeticException.class);
+        assertThatThrownBy(harness::runUntilIdle).hasCauseInstanceOf(InvalidRecordException.class);
     }
 
     @ParameterizedTest
@@ -129,8 +130,8 @@ class DeadLetterTest {
         harness.addRecords("bypassed", new Event("a", 1));
 
         assertThat(harness.getOutput(0, Event.class)).isEmpty();
-        assertThat(harness.getOutput(1, String.class)).contains("forward 0/0 ArithmeticException");
-        assertThat(harness.getOutput(hasOwnTag ? 2 : 1, String.class)).contains("bypassed 0/0 ArithmeticException");
+        assertThat(harness.getOutput(1, String.class)).contains("forward 0/0 InvalidRecordException");
+        assertThat(harness.getOutput(hasOwnTag ? 2 : 1, String.class)).contains("bypassed 0/0 InvalidRecordException");
         assertThat(harness.getRecordCount(RecordOutcome.DEAD_LETTERED)).isEqualTo(2);
     }
 
@@ -159,6 +160,7 @@ class DeadLetterTest {
                             .withDeadLetters(DEAD)
                             .process("first", new Forwarder());
                     first.writeTo(Placeholders.createSink());
+writeLetters(first);
                     writeLetters(keyEvents(first.map(event -> new Event(null, 0)))
                             .withDeadLetters(DEAD)
                             .process("second", new Forwarder()));
@@ -168,7 +170,7 @@ class DeadLetterTest {
         harness.addRecords("events", new Event("a", 1));
 
         assertThat(harness.getOutput(Event.class)).containsExactly(new Event("a", 1));
-        assertThat(harness.getOutput(String.class)).containsExactly("second 0/0 NullPointerException");
+        assertThat(harness.getOutput(String.class)).containsExactly("second 0/0 InvalidRecordException");
     }
 
     @ParameterizedTest
@@ -219,6 +221,26 @@ class DeadLetterTest {
         assertThat(harness.getRecordCount(RecordOutcome.LATE)).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void refusesDeadLettersThatReachNoSink(boolean isOnKeyedStream, boolean hasFunction) {
+        var job = new GraphJob(graph -> {
+            DataStream<Event> events = readEvents(graph, "events");
+            DataStream<Event> results = isOnKeyedStream
+                    ? keyEvents(events).withDeadLetters(DEAD).process("forward", new Forwarder())
+                    : events.withDeadLetters(DEAD);
+            // This is the side output of the filter, which emits no dead letters.
+            writeLetters(results.filter(event -> true));
+            if (hasFunction) {
+                results.getSideOutput(DEAD).map(DeadLetter::input);
+            }
+        });
+
+        assertThatThrownBy(() -> JobHarness.builder(job).start())
+                .hasMessageContaining("tag='dead' reach no sink")
+                .hasMessageContaining(isOnKeyedStream ? "operator 'forward'" : "withDeadLetters");
+    }
+
     private static void writeLetters(DataStream<Event> stream) {
         stream.getSideOutput(DEAD).map(DeadLetterTest::describeLetter).writeTo(Placeholders.createSink());
     }
@@ -237,7 +259,7 @@ class DeadLetterTest {
 
     private static Event failAt(Event event, long timeMillis) {
         if (event.timeMillis() == timeMillis) {
-            throw new ArithmeticException("Injected");
+            throw new InvalidRecordException("Injected");
         }
         return event;
     }

@@ -20,8 +20,13 @@ public record GraphNode(int index, List<Edge> inputs, Operation operation, int k
 
     /** Returns the tag to which this node emits dead letters, or null. */
     public @Nullable SideOutput<DeadLetter> findDeadLetterTag() {
+        DeadLetterPolicy policy = findDeadLetterPolicy();
+        return policy == null ? null : policy.tag();
+    }
+
+    public @Nullable DeadLetterPolicy findDeadLetterPolicy() {
         if (operation instanceof Operation.DeadLetters deadLetters) {
-            return deadLetters.tag();
+            return deadLetters.policy();
         }
         return operation instanceof Operation.Process<?, ?, ?> process ? process.deadLetters() : null;
     }

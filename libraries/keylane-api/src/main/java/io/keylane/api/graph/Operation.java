@@ -2,10 +2,8 @@ package io.keylane.api.graph;
 
 import io.keylane.api.connector.Sink;
 import io.keylane.api.connector.Source;
-import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.KeyedFunction;
-import io.keylane.api.function.SideOutput;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
 import java.time.Duration;
@@ -23,8 +21,8 @@ public sealed interface Operation {
     /** Passes on the records of all its inputs. */
     record Union() implements Operation {}
 
-    /** Passes on its input, and emits the failures of the stateless steps around it to {@code tag}. */
-    record DeadLetters(SideOutput<DeadLetter> tag) implements Operation {}
+    /** Passes on its input, and emits the failures of the stateless steps around it that {@code policy} accepts. */
+    record DeadLetters(DeadLetterPolicy policy) implements Operation {}
 
     /** {@code idleTimeout} is null if a partition without records holds back the watermark for ever. */
     record EventTime<T>(
@@ -40,7 +38,7 @@ public sealed interface Operation {
             Serializer<I> recordSerializer,
             KeyedFunction<K, I, O> function,
             List<State<?>> states,
-            @Nullable SideOutput<DeadLetter> deadLetters)
+            @Nullable DeadLetterPolicy deadLetters)
             implements Operation {}
 
     record Write<T>(Sink<T> sink) implements Operation {}

@@ -1,5 +1,6 @@
 package io.keylane.api.serialization;
 
+import io.keylane.api.function.InvalidRecordException;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -125,7 +126,7 @@ public final class ByteWriter {
 
     private void writeNonAscii(String value) {
         if (value.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
-            throw new IllegalArgumentException("A string with an unpaired surrogate cannot be encoded as UTF-8");
+            throw new InvalidRecordException("A string with an unpaired surrogate cannot be encoded as UTF-8");
         }
         writeBytes(value.getBytes(StandardCharsets.UTF_8));
     }

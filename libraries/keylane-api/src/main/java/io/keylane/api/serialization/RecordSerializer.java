@@ -1,5 +1,7 @@
 package io.keylane.api.serialization;
 
+import java.lang.reflect.UndeclaredThrowableException;
+import io.keylane.api.function.InvalidRecordException;
 import java.lang.invoke.MethodHandle;
 import java.util.HashMap;
 import java.util.List;
@@ -98,9 +100,11 @@ final class RecordSerializer<T> implements Serializer<T> {
             value = (Object) decoder.invokeExact(reader);
         } catch (MalformedBytesException | Error exception) {
             throw exception;
-        } catch (Throwable throwable) {
+        } catch (InvalidRecordException exception) {
             throw new MalformedBytesException(
-                    "A constructor rejected the decoded components of record=" + recordClass.getName(), throwable);
+                    "A constructor rejected the decoded components of record=" + recordClass.getName(), exception);
+        } catch (Throwable throwable) {
+            throw new CodecException("A constructor of record=" + recordClass.getName() + " failed", throwable instanceof Exception exception ? exception : new UndeclaredThrowableException(throwable));
         }
         ValueEncoding.checkEnd(reader, codec.format());
         return recordClass.cast(value);

@@ -1,5 +1,6 @@
 package io.keylane.api.serialization;
 
+import io.keylane.api.function.InvalidRecordException;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,7 +117,7 @@ final class ValueEncoding {
 
     @SuppressWarnings("DoNotCallSuggester") // It is the null branch of a method handle.
     static void rejectNullValue(String path) {
-        throw new IllegalArgumentException(path + " is null, but its type is not @Nullable");
+        throw new InvalidRecordException(path + " is null, but its type is not @Nullable");
     }
 
     @SuppressWarnings("DoNotCallSuggester") // It is the null branch of a method handle.

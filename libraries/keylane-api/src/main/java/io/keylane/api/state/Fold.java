@@ -1,7 +1,5 @@
 package io.keylane.api.state;
 
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.serialization.Serializer;
 import java.util.Objects;
@@ -39,7 +37,7 @@ public final class Fold<I, A, R> {
     public static <V> Fold<V, V, V> fromReducer(BinaryOperator<V> reducer, Serializer<V> serializer) {
         UnaryOperator<V> copier = value -> serializer.isImmutable()
                 ? value
-                : Codecs.readValue(serializer, new ByteReader(Codecs.toBytes(serializer, value)));
+                : serializer.fromBytes(serializer.toBytes(value));
         return new Fold<>(
                 copier,
                 (accumulator, value) -> reducer.apply(accumulator, copier.apply(value)),

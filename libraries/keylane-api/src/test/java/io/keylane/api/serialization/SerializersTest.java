@@ -1,5 +1,6 @@
 package io.keylane.api.serialization;
 
+import io.keylane.api.function.InvalidRecordException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -41,7 +42,9 @@ class SerializersTest {
     private record Positive(int value) {
         Positive {
             if (value <= 0) {
-                throw new IllegalArgumentException("value must be positive");
+                throw new InvalidRecordException("value must be positive");
+            } else if (value == 63) {
+                throw new IllegalArgumentException("Injected");
             }
         }
     }
@@ -109,6 +112,13 @@ class SerializersTest {
         for (byte[] bytes : List.of(new byte[] {2, 2, 0}, new byte[] {2, 0}, new byte[] {3, 2}, new byte[] {0})) {
             assertThatThrownBy(() -> serializer.fromBytes(bytes)).isInstanceOf(MalformedBytesException.class);
         }
+    }
+
+    @Test
+    void passesOnUndeclaredExceptionOfConstructor() {
+        assertThatThrownBy(() -> Serializers.forRecord(Positive.class).fromBytes(new byte[] {2, 126}))
+                .isInstanceOf(CodecException.class)
+                .hasRootCauseMessage("Injected");
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.DeadLetter;
-import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
@@ -13,7 +13,6 @@ import io.keylane.api.function.Timer;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionState;
@@ -235,9 +234,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     boolean acceptsDeadLetter(Exception exception) {
         Invocation invocation = getInvocation();
-        return !invocation.isShadow
-                && invocation.key.operator.operation.deadLetters() != null
-                && !FailureAttribution.isOutage(exception);
+        DeadLetterPolicy policy = invocation.key.operator.operation.deadLetters();
+        return !invocation.isShadow && policy != null && policy.acceptsException(exception);
     }
 
     void emitDeadLetter(Object input, Exception exception) {
@@ -245,7 +243,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         Operation.Process<Object, Object, Object> operation = invocation.key.operator.operation;
         countRecord(RecordOutcome.DEAD_LETTERED);
         emit(
-                Objects.requireNonNull(operation.deadLetters()),
+                Objects.requireNonNull(operation.deadLetters()).tag(),
                 new DeadLetter(
                         operation.name(),
                         operation.keySerializer().fromBytes(invocation.key.bytes),
@@ -263,7 +261,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     private <V> void putValue(State<V> state, V value) {
         valueWriter.truncate(0);
         Serializer<V> serializer = getInvocation().key.operator.getValueSerializer(state);
-        Codecs.writeValue(serializer, Objects.requireNonNull(value, "value"), valueWriter);
+        serializer.write(Objects.requireNonNull(value, "value"), valueWriter);
         SizeLimits.checkValueSize("state value", valueWriter.getSize());
         long expiry = state.computeExpiry(value);
         if (expiry != State.NO_EXPIRY) {

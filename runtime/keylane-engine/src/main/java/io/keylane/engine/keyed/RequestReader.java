@@ -4,7 +4,6 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregatingState;
@@ -64,7 +63,7 @@ class RequestReader implements StateReader {
     @Override
     public final <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPageFrom(
             MapState<M, V> state, M fromMapKey, int maxElementCount) {
-        byte[] fromKey = Codecs.toBytes(getInvocation().key.operator.getMapKeySerializer(state), fromMapKey);
+        byte[] fromKey = getInvocation().key.operator.getMapKeySerializer(state).toBytes(fromMapKey);
         return readPage(new PageRequest<>(state, fromKey, maxElementCount));
     }
 
@@ -140,9 +139,7 @@ class RequestReader implements StateReader {
     final <M> void writeMapKey(MapState<M, ?> state, M mapKey) {
         writeStateKey(state);
         int prefixLength = keyWriter.getSize();
-        Codecs.writeValue(
-                getInvocation().key.operator.getMapKeySerializer(state),
-                Objects.requireNonNull(mapKey, "mapKey"),
+        getInvocation().key.operator.getMapKeySerializer(state).write(Objects.requireNonNull(mapKey, "mapKey"),
                 keyWriter);
         SizeLimits.checkKeySize("map key", keyWriter.getSize() - prefixLength);
     }

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.Limits;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.engine.flow.EffectBudget;
@@ -70,7 +71,7 @@ public final class SizeLimits {
 
     private static void checkSize(String description, int byteCount, int maxBytes) {
         if (byteCount > maxBytes) {
-            throw new IllegalArgumentException("The serialized %s has %d bytes, above the limit of %d"
+            throw new InvalidRecordException("The serialized %s has %d bytes, above the limit of %d"
                     .formatted(description, byteCount, maxBytes));
         }
     }

@@ -1,13 +1,12 @@
 package io.keylane.engine.routing;
 
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.Codecs;
 import io.keylane.engine.keyed.SizeLimits;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * Serializes one keyed record at a time, in the format of chunks.
@@ -26,16 +25,19 @@ public final class ChunkRecordEncoder {
 
     /** Serializes the key of {@code record}. */
     public void encodeKey(Operation.Process<Object, Object, Object> operation, Object record) {
-        Object key = Objects.requireNonNull(operation.keySelector().apply(record), "The key selector returned null");
+        Object key = operation.keySelector().apply(record);
+        if (key == null) {
+            throw new InvalidRecordException("The key selector returned null");
+        }
         writer.truncate(0);
-        Codecs.writeValue(operation.keySerializer(), key, writer);
+        operation.keySerializer().write(key, writer);
         keyLength = writer.getSize();
         SizeLimits.checkKeySize("key", keyLength);
     }
 
     /** Serializes the record after {@link #encodeKey}, and returns its length. */
     public int encodeRecord(Operation.Process<Object, Object, Object> operation, Object record) {
-        Codecs.writeValue(operation.recordSerializer(), record, writer);
+        operation.recordSerializer().write(record, writer);
         SizeLimits.checkValueSize("keyed record", writer.getSize() - keyLength);
         return writer.getSize() - keyLength;
     }
@@ -67,12 +69,10 @@ public final class ChunkRecordEncoder {
     }
 
     Object decodeKey(Operation.Process<Object, Object, Object> operation) {
-        return Codecs.readValue(operation.keySerializer(), new ByteReader(writer.getArray(), 0, keyLength));
+        return operation.keySerializer().read(new ByteReader(writer.getArray(), 0, keyLength));
     }
 
     Object decodeRecord(Operation.Process<Object, Object, Object> operation) {
-        return Codecs.readValue(
-                operation.recordSerializer(),
-                new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength));
+        return operation.recordSerializer().read(new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength));
     }
 }

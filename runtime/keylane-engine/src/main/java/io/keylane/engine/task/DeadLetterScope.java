@@ -1,12 +1,10 @@
 package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
-import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import java.util.Comparator;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +53,7 @@ record DeadLetterScope(@Nullable GraphNode receiver, boolean isWithinInvocation)
         }
         return node.operation() instanceof Operation.Process
                 ? null
-                : listConsumers(graph, node, null)
+                : graph.listConsumers(node, null).stream()
                         .map(child -> findFollowingReceiver(graph, child))
                         .filter(Objects::nonNull)
                         .findFirst()
@@ -64,20 +62,13 @@ record DeadLetterScope(@Nullable GraphNode receiver, boolean isWithinInvocation)
 
     /** A record cannot return from {@code keyedDepth} to an operator of that depth or a lower one. */
     private static boolean feedsEarlierOperator(JobGraph graph, GraphNode receiver, int keyedDepth) {
-        return listConsumers(graph, receiver, receiver.findDeadLetterTag())
+        return graph.listConsumers(receiver, receiver.findDeadLetterTag()).stream()
                 .anyMatch(child -> reachesOperator(graph, child, keyedDepth));
     }
 
     private static boolean reachesOperator(JobGraph graph, GraphNode node, int maxKeyedDepth) {
         return node.operation() instanceof Operation.Process
                 ? node.keyedDepth() <= maxKeyedDepth
-                : listConsumers(graph, node, null).anyMatch(child -> reachesOperator(graph, child, maxKeyedDepth));
-    }
-
-    /** Returns the consumers of {@code tag}, or those of all outputs if it is null. */
-    private static Stream<GraphNode> listConsumers(JobGraph graph, GraphNode node, @Nullable SideOutput<?> tag) {
-        return graph.getNodes().stream().filter(child -> child.inputs().stream()
-                .anyMatch(input ->
-                        input.node().index() == node.index() && (tag == null || tag.equals(input.sideOutput()))));
+                : graph.listConsumers(node, null).stream().anyMatch(child -> reachesOperator(graph, child, maxKeyedDepth));
     }
 }

@@ -2,7 +2,6 @@ package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Sink;
-import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
@@ -83,7 +82,7 @@ final class Pipeline {
 
     private void addSource(GraphNode source) {
         Output<Object> output = createOutput(source, DeadLetterScope.NONE);
-        SourceDriver.RejectionHandler handler = failures.createHandler(source, DeadLetterScope.NONE);
+        SourceDriver.RejectionHandler handler = failures.createSourceHandler(source);
         Runnable beginRecord = () -> {
             outboxTarget.beginSourceRecord();
             if (fragment != null) {
@@ -187,13 +186,7 @@ final class Pipeline {
         Sink<Object> sink = ((Operation.Write<Object>) operation).sink();
         BiConsumer<Object, ByteWriter> encoder =
                 fragment == null ? sink::encodeRecord : fragment.createSinkEncoder(sink);
-        return createOutboxConsumer(node, scope, (record, writer) -> {
-            try {
-                encoder.accept(record, writer);
-            } catch (Exception exception) {
-                throw FailureAttribution.attributeEncoderFailure(exception);
-            }
-        });
+        return createOutboxConsumer(node, scope, encoder);
     }
 
     private Consumer<Object> createOutboxConsumer(

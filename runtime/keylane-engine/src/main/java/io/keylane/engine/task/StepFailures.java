@@ -1,8 +1,9 @@
 package io.keylane.engine.task;
 
+import java.util.function.BiPredicate;
+import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.DeadLetter;
-import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
@@ -56,7 +57,7 @@ final class StepFailures {
     /** {@code step} runs the operation of {@code node}, without its successors, and has no effect if it throws. */
     Consumer<Object> guardStep(
             GraphNode node, DeadLetterScope scope, Consumer<Object> step, Consumer<Object> onSuccess) {
-        SourceDriver.RejectionHandler handler = createHandler(node, scope);
+        SourceDriver.RejectionHandler handler = createHandler(node, scope, DeadLetterPolicy::acceptsException);
         return record -> {
             try {
                 step.accept(record);
@@ -89,13 +90,18 @@ final class StepFailures {
                 record -> buffer.flushOutput(output));
     }
 
-    SourceDriver.RejectionHandler createHandler(GraphNode node, DeadLetterScope scope) {
+    SourceDriver.RejectionHandler createSourceHandler(GraphNode source) {
+        return createHandler(source, DeadLetterScope.NONE, DeadLetterPolicy::acceptsRejection);
+    }
+
+    private SourceDriver.RejectionHandler createHandler(GraphNode node, DeadLetterScope scope, BiPredicate<DeadLetterPolicy, Exception> acceptsFailure) {
         GraphNode receiver = scope.findReceiver(graph, node);
         if (receiver == null) {
             return (input, failure) -> false;
         }
         receivers.add(receiver);
-        return (input, failure) -> emitDeadLetter(receiver, node, input, failure);
+        DeadLetterPolicy policy = Objects.requireNonNull(receiver.findDeadLetterPolicy());
+        return (input, failure) -> acceptsFailure.test(policy, failure) && emitDeadLetter(receiver, node, input, failure);
     }
 
     /** Must follow the creation of all steps, because a dead letter may pass through the step that causes it. */
@@ -117,7 +123,7 @@ final class StepFailures {
     }
 
     private boolean emitDeadLetter(GraphNode receiver, GraphNode failedNode, Object input, Exception failure) {
-        if (isEmittingDeadLetter || failure instanceof OperatorException || FailureAttribution.isOutage(failure)) {
+        if (isEmittingDeadLetter || failure instanceof OperatorException) {
             return false;
         }
         String operator = failedNode.operation() instanceof Operation.Process<?, ?, ?> process

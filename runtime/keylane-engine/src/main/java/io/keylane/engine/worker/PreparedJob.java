@@ -182,7 +182,7 @@ public record PreparedJob(
             return "read " + read.name();
         }
         if (operation instanceof Operation.DeadLetters deadLetters) {
-            return "dead-letters " + deadLetters.tag().name();
+            return "dead-letters " + deadLetters.policy().tag().name();
         }
         if (operation instanceof Operation.EventTime<?> eventTime) {
             return "event-time " + eventTime.maxOutOfOrdernessMillis() + " " + eventTime.idleTimeout();

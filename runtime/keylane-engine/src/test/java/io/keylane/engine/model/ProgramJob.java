@@ -93,7 +93,7 @@ public record ProgramJob(
                         record -> program.selectKey(operator, record).orElseThrow(),
                         Serializers.STRING,
                         InputRecord.SERIALIZER)
-                .withDeadLetters(DEAD_LETTERS);
+                .withDeadLetters(DEAD_LETTERS, ProgramFunction.ProgramException.class::isInstance);
     }
 
     private static boolean isFirstInput(InputRecord record) {

@@ -1,7 +1,8 @@
 package io.keylane.engine.task;
 
+import java.util.function.Predicate;
+import io.keylane.api.function.InvalidRecordException;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.keylane.api.DataStream;
@@ -139,29 +140,34 @@ class RecordOutcomeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"key-write", "record-write", "value-write", "map-key-write", "sink"})
-    void keepsRecordIfEncoderReadsAClosedConnection(String step) {
+    @ValueSource(strings = {"key-write", "key-read", "record-write", "record-read", "value-write", "map-key-write", "sink"})
+    void keepsRecordIfCodecReadsAClosedConnection(String step) {
         IOException endOfStream = catchIOException(() -> new DataInputStream(InputStream.nullInputStream()).readLong());
 
         assertRecordIsKept(new Fault(step, new UncheckedIOException(endOfStream)));
         assertRecordIsKept(new Fault(step, new IllegalArgumentException(endOfStream)));
     }
 
-    /** Expected to fail: a codec without a service throws an equal exception for a record with an invalid schema id. */
-    @Test
-    void keepsRecordIfCodecReportsOutageAsInvalidRecord() {
-        TaskScenario scenario =
-                createScenario(new Fault("sink", new IllegalArgumentException("Unknown schema id")), false);
+    @ParameterizedTest
+    @ValueSource(strings = {"map", "body", "callback", "record-read", "value-write", "sink"})
+    void keepsRecordUnlessExceptionItselfDeclaresItInvalid(String step) {
+        assertRecordIsKept(new Fault(step, new IllegalArgumentException("Unknown schema id")));
+        assertRecordIsKept(new Fault(step, new IllegalStateException("Invalid response", new MalformedBytesException("Injected"))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"map", "body", "callback", "record-read", "value-write", "sink"})
+    void rejectsRecordThatExceptionDeclaresInvalid(String step) {
+        TaskScenario scenario = createScenario(new Fault(step, new InvalidRecordException("Injected")), false);
         scenario.sendEvent("bad", 0, "");
         scenario.commitInput();
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(scenario.outputs).doesNotContain("dead bad"));
+        assertThat(scenario.outputs).containsExactly("dead bad");
     }
 
     @Test
     void keepsRecordIfStoredValueIsUnreadable() {
-        assertRecordIsKept(new Fault("value-read", new MalformedBytesException("Injected")));
+        assertRecordIsKept(createScenario(new Fault("value-read", new MalformedBytesException("Injected")), false, exception -> true));
     }
 
     @Test
@@ -170,9 +176,9 @@ class RecordOutcomeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"map", "body", "callback"})
-    void coversCheckedException(String step) {
-        TaskScenario scenario = createScenario(new Fault(step, new IOException("Injected")), false);
+    @ValueSource(strings = {"map", "body", "callback", "record-read", "value-write", "sink"})
+    void coversCheckedExceptionThatPredicateAccepts(String step) {
+        TaskScenario scenario = createScenario(new Fault(step, new IOException("Injected")), false, IOException.class::isInstance);
         scenario.sendEvent("bad", 0, "");
         scenario.commitInput();
 
@@ -186,7 +192,7 @@ class RecordOutcomeTest {
                 events.map(event -> new byte[] {(byte) event.timeMillis(), 0})
                         .map(bytes -> addFee(bytes, bytes[0] % 2 == 0))
                         .keyBy(bytes -> "key" + bytes[0], Serializers.STRING, Serializers.BYTES)
-                        .withDeadLetters(DEAD)
+                        .withDeadLetters(DEAD, ArithmeticException.class::isInstance)
                         .process(
                                 "fee",
                                 new LambdaOperator<byte[]>(
@@ -205,7 +211,7 @@ class RecordOutcomeTest {
         Duration size = Duration.ofMillis(10);
         TaskScenario scenario = startScenario(events -> addLetters(
                 events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
-                        .withDeadLetters(DEAD)
+                        .withDeadLetters(DEAD, ArithmeticException.class::isInstance)
                         .window(
                                 isSession ? Windows.createSessions(size) : Windows.createTumbling(size),
                                 Event::timeMillis)
@@ -233,7 +239,10 @@ class RecordOutcomeTest {
     }
 
     private static void assertRecordIsKept(Fault fault) {
-        TaskScenario scenario = createScenario(fault, false);
+        assertRecordIsKept(createScenario(fault, false));
+    }
+
+    private static void assertRecordIsKept(TaskScenario scenario) {
         scenario.sendEvent("bad", 0, "");
         scenario.sendEvent("bad", 0, "");
 
@@ -242,6 +251,10 @@ class RecordOutcomeTest {
     }
 
     private static TaskScenario createScenario(Fault fault, boolean isChained) {
+        return createScenario(fault, isChained, exception -> false);
+    }
+
+    private static TaskScenario createScenario(Fault fault, boolean isChained, Predicate<Exception> isInvalidRecord) {
         var state = MapState.declare("map", fault.createSerializer("map-key"), fault.createSerializer("value"));
         var call = new AsyncCall<String, String>(
                 "call",
@@ -265,7 +278,7 @@ class RecordOutcomeTest {
             }
             DataStream<String> results = values.keyBy(
                             value -> value, fault.createSerializer("key"), fault.createSerializer("record"))
-                    .withDeadLetters(DEAD)
+                    .withDeadLetters(DEAD, isInvalidRecord)
                     .process("operator", operator);
             results.filter(value -> value.startsWith("bad"))
                     .writeTo(new EncodingSink<String>(

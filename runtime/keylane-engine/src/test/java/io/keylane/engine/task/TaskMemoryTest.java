@@ -609,7 +609,7 @@ class TaskMemoryTest {
         DataStream<String> results = events.flatMap(TaskMemoryTest::multiplyEvent)
                 .flatMap(this::emitPaddedEvents)
                 .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
-                .withDeadLetters(DEAD)
+                .withDeadLetters(DEAD, exception -> true)
                 .process("operator", new LambdaFunction<String>(List.of(MAP), this::processCommand));
         return results.union(results.getSideOutput(DEAD).map(letter -> "dead " + letter.offset()));
     }

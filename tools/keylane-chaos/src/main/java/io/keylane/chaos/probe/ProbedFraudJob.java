@@ -47,7 +47,7 @@ public final class ProbedFraudJob implements Job {
                         KafkaSource.builder(kafka, options.getTopicPrefix() + SOURCE)
                                 .build()
                                 .decodeRecords(Probe::decodeRecord))
-                .withDeadLetters(DEAD_LETTERS);
+                .withDeadLetters(DEAD_LETTERS, IllegalArgumentException.class::isInstance);
         probes.getSideOutput(DEAD_LETTERS)
                 .map(letter -> new ProbeFunction.Result(DEAD_LETTER_KEY, Long.toString(letter.offset())))
                 .writeTo(sink);

@@ -1,5 +1,6 @@
 package io.keylane.transfer.state;
 
+import io.keylane.api.serialization.CodecException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
@@ -269,7 +270,7 @@ public final class ValueJson<T> {
         byte[] bytes = Arrays.copyOfRange(json, offset, offset + length);
         try {
             return Arrays.equals(serializer.toBytes(serializer.fromBytes(bytes)), bytes) ? bytes : null;
-        } catch (MalformedBytesException | IllegalArgumentException otherJson) {
+        } catch (MalformedBytesException | CodecException | IllegalArgumentException otherJson) {
             return null;
         }
     }
@@ -290,7 +291,7 @@ public final class ValueJson<T> {
 
     /** The messages of parsers quote their input, which is state data. */
     private String describeMismatch(String name, Exception exception) {
-        if (mapping != null && exception instanceof MalformedBytesException) {
+        if (mapping != null && (exception instanceof MalformedBytesException || exception instanceof CodecException)) {
             return name + ": " + exception.getMessage();
         }
         StringBuilder path = new StringBuilder(name);
