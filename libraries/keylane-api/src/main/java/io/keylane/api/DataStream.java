@@ -1,14 +1,14 @@
 package io.keylane.api;
 
-import io.keylane.api.graph.DeadLetterPolicy;
-import io.keylane.api.serialization.MalformedBytesException;
-import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.FlatMapFunction;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.SideOutput;
+import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializer;
 import java.time.Duration;
 import java.util.List;

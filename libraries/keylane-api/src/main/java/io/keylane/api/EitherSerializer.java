@@ -5,7 +5,6 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.CompositeFormat;
 import io.keylane.api.serialization.FormatEvolution;
-import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.api.serialization.Serializer;
 import java.util.List;
 
@@ -36,13 +35,10 @@ record EitherSerializer<A, B>(Serializer<A> first, Serializer<B> second) impleme
 
     @Override
     public String getValueFormat() {
-        List<String> valueFormats = List.of(first.getValueFormat(), second.getValueFormat());
-        return valueFormats.equals(List.of(first.getFormat(), second.getFormat()))
-                ? getFormat()
-                : new CompositeFormat(getFormat(), valueFormats).toFormat();
+        return new CompositeFormat(getFormat(), List.of(first.getValueFormat(), second.getValueFormat()), true)
+                .toFormat();
     }
 
-    /** The records have no format index, so the declared serializers read those of all {@code formats}. */
     @Override
     public Serializer<Either<A, B>> withFormatHistory(List<String> formats) {
         for (String format : formats) {
@@ -51,15 +47,7 @@ record EitherSerializer<A, B>(Serializer<A> first, Serializer<B> second) impleme
                 throw new IllegalArgumentException(conflict);
             }
         }
-        return new EitherSerializer<>(bindJsonSerializer(first), bindJsonSerializer(second));
-    }
-
-    /** Stored JSON is exempt from the checks of input. Its first format has no prefix, so the bytes stay the same. */
-    private static <T> Serializer<T> bindJsonSerializer(Serializer<T> serializer) {
-        ResolvingFormat format = ResolvingFormat.parseFormat(serializer.getFormat());
-        return format != null && format.encoding().equals("json")
-                ? serializer.withFormatHistory(List.of(serializer.getValueFormat()))
-                : serializer;
+        return new StoredEitherSerializer<>(this, formats);
     }
 
     @Override

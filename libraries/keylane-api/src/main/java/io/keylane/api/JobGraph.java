@@ -1,8 +1,8 @@
 package io.keylane.api;
 
-import io.keylane.api.function.SideOutput;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
+import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphInterceptor;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.KeyedDepths;
@@ -45,9 +45,10 @@ public final class JobGraph {
             String producer = node.operation() instanceof Operation.Process<?, ?, ?> process
                     ? "operator '%s'".formatted(process.name())
                     : "withDeadLetters";
-            throw new IllegalArgumentException(("The dead letters of tag='%s' reach no sink or keyed operator, and would be lost."
-                            + " Call getSideOutput(tag) on the stream that %s returns, and write the result to a sink")
-                    .formatted(tag.name(), producer));
+            throw new IllegalArgumentException(
+                    ("The dead letters of tag='%s' reach no sink or keyed operator, and would be lost."
+                                    + " Call getSideOutput(tag) on the stream that %s returns, and write the result to a sink")
+                            .formatted(tag.name(), producer));
         }
     }
 
@@ -61,9 +62,11 @@ public final class JobGraph {
 
     /** Returns the consumers of {@code tag}, or those of all outputs of {@code node} if it is null. */
     public List<GraphNode> listConsumers(GraphNode node, @Nullable SideOutput<?> tag) {
-        return getNodes().stream().filter(child -> child.inputs().stream()
-                .anyMatch(input ->
-                        input.node().index() == node.index() && (tag == null || tag.equals(input.sideOutput())))).toList();
+        return getNodes().stream()
+                .filter(child -> child.inputs().stream()
+                        .anyMatch(input -> input.node().index() == node.index()
+                                && (tag == null || tag.equals(input.sideOutput()))))
+                .toList();
     }
 
     /** Adds a source. {@code name} identifies its offsets in checkpoints. */

@@ -1,13 +1,12 @@
 package io.keylane.api;
 
-import java.util.function.Predicate;
-import io.keylane.api.graph.DeadLetterPolicy;
-import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.Either;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.TwoInputFunction;
+import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,8 @@ public final class KeyedStream<K, T> {
      * not accept the exception of an outage, which would discard a valid record.
      */
     public KeyedStream<K, T> withDeadLetters(SideOutput<DeadLetter> tag, Predicate<? super Exception> isInvalidRecord) {
-        return new KeyedStream<>(input, keySelector, keySerializer, recordSerializer, new DeadLetterPolicy(tag, isInvalidRecord));
+        return new KeyedStream<>(
+                input, keySelector, keySerializer, recordSerializer, new DeadLetterPolicy(tag, isInvalidRecord));
     }
 
     /**

@@ -69,6 +69,6 @@ class EitherSerializerTest {
         assertThat(FormatEvolution.findConflict(STORED.getFormat(), STORED.getValueFormat()))
                 .isNull();
         assertThat(state.fromBytes(bytes)).isEqualTo(new Either.Second<>(true));
-        assertThat(state.toBytes(new Either.Second<>(false))).isEqualTo(bytes);
+        assertThat(state.toBytes(new Either.Second<>(false))).containsExactly(3);
     }
 }

@@ -1,13 +1,9 @@
 package io.keylane.avro;
 
-import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.data.TimeConversions;
-import org.apache.avro.Conversions;
-import java.util.Set;
-import io.keylane.api.serialization.CodecException;
 import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.JsonMapping;
 import io.keylane.api.serialization.MalformedBytesException;
@@ -18,10 +14,14 @@ import io.keylane.api.serialization.VersionedSerializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import org.apache.avro.Conversions;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaNormalization;
+import org.apache.avro.data.TimeConversions;
 import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.BinaryEncoder;
@@ -135,7 +135,9 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     /** The job's own conversion of a logical type may call a service, for example to decrypt a field. */
     private boolean hasCustomConversion() {
-        return model.getConversions().stream().anyMatch(conversion -> !AVRO_CONVERSIONS.contains(conversion.getClass().getNestHost()));
+        return model.getConversions().stream()
+                .anyMatch(conversion ->
+                        !AVRO_CONVERSIONS.contains(conversion.getClass().getNestHost()));
     }
 
     /** Parses a record without any conversion. */
@@ -222,6 +224,7 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     }
 
     private String describeError(Exception cause) {
-        return "not a valid %s record: %s".formatted(schema.getFullName(), cause.getClass().getName());
+        return "not a valid %s record: %s"
+                .formatted(schema.getFullName(), cause.getClass().getName());
     }
 }

@@ -1,14 +1,11 @@
 package io.keylane.avro;
 
-import org.apache.avro.generic.GenericData;
-import org.apache.avro.LogicalType;
-import org.apache.avro.Conversion;
-import io.keylane.api.serialization.CodecException;
-import io.keylane.api.function.InvalidRecordException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.avro.generated.Item;
 import io.keylane.avro.generated.Order;
@@ -16,8 +13,11 @@ import io.keylane.avro.generated.Status;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import org.apache.avro.Conversion;
+import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
+import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.Test;
@@ -51,13 +51,19 @@ class AvroFormatTest {
 
     @Test
     void declaresRecordInvalidThatViolatesItsSchema() {
-        assertThatThrownBy(() -> NAME_FORMAT.toBytes(new GenericData.Record(NAME_SCHEMA))).isInstanceOf(InvalidRecordException.class);
+        assertThatThrownBy(() -> NAME_FORMAT.toBytes(new GenericData.Record(NAME_SCHEMA)))
+                .isInstanceOf(InvalidRecordException.class);
     }
 
     @Test
     void separatesFailureOfCustomConversionFromMalformedBytes() {
         var encrypted = new LogicalType("encrypted");
-        Schema schema = SchemaBuilder.record("User").fields().name("name").type(encrypted.addToSchema(Schema.create(Schema.Type.STRING))).noDefault().endRecord();
+        Schema schema = SchemaBuilder.record("User")
+                .fields()
+                .name("name")
+                .type(encrypted.addToSchema(Schema.create(Schema.Type.STRING)))
+                .noDefault()
+                .endRecord();
         var model = new GenericData();
         model.addLogicalTypeConversion(new Conversion<String>() {
             @Override
@@ -77,7 +83,9 @@ class AvroFormatTest {
         });
         var format = new AvroFormat<GenericRecord>(model, schema, schema);
 
-        assertThatThrownBy(() -> format.fromBytes(NAME_FORMAT.toBytes(USER))).isInstanceOf(CodecException.class).hasRootCauseMessage("Injected");
+        assertThatThrownBy(() -> format.fromBytes(NAME_FORMAT.toBytes(USER)))
+                .isInstanceOf(CodecException.class)
+                .hasRootCauseMessage("Injected");
         assertThatThrownBy(() -> format.fromBytes(new byte[] {6})).isInstanceOf(MalformedBytesException.class);
     }
 

@@ -1,11 +1,11 @@
 package io.keylane.files;
 
-import io.keylane.api.serialization.CodecException;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.UnattributedException;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.json.JsonFormat;
 import io.keylane.json.JsonLinesParser;

@@ -1,7 +1,5 @@
 package io.keylane.files;
 
-import io.keylane.api.function.UnattributedException;
-import io.keylane.api.serialization.CodecException;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -15,6 +13,8 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.UnattributedException;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.json.JsonFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

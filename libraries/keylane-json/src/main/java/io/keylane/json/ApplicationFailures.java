@@ -1,15 +1,15 @@
 package io.keylane.json;
 
-import com.fasterxml.jackson.core.JsonToken;
-import java.util.Collection;
-import java.util.Map;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.base.ParserBase;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import io.keylane.api.function.InvalidRecordException;
+import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Separates the exceptions of a job's constructors, accessors and deserializers from Jackson's refusals of a value. */
@@ -23,11 +23,15 @@ final class ApplicationFailures {
      */
     static @Nullable Exception findFailure(Exception exception, @Nullable JsonParser inputParser) {
         // Jackson adds a path to any exception with exactly these classes.
-        boolean isWrapper = exception.getClass() == JsonMappingException.class || exception instanceof ValueInstantiationException;
+        boolean isWrapper =
+                exception.getClass() == JsonMappingException.class || exception instanceof ValueInstantiationException;
         if (isWrapper && exception.getCause() instanceof Exception cause) {
-            return isNullElementRefusal((JsonMappingException) exception, inputParser) ? null : findFailure(cause, inputParser);
+            return isNullElementRefusal((JsonMappingException) exception, inputParser)
+                    ? null
+                    : findFailure(cause, inputParser);
         }
-        boolean isRefusal = exception instanceof JsonProcessingException refusal && !readsOtherInput(refusal.getProcessor(), inputParser);
+        boolean isRefusal = exception instanceof JsonProcessingException refusal
+                && !readsOtherInput(refusal.getProcessor(), inputParser);
         return isRefusal || InvalidRecordException.isDeclaredBy(exception) ? null : exception;
     }
 

@@ -72,8 +72,7 @@ record BeanFields(
         for (SettableBeanProperty property : properties) {
             if (!(property instanceof CreatorProperty)
                     && (context.getActiveView() == null || property.visibleInView(context.getActiveView()))
-                    && (property.isRequired()
-                            || isMandatoryPrimitive(property, description, config))) {
+                    && (property.isRequired() || isMandatoryPrimitive(property, description, config))) {
                 mandatory.add(property);
             }
         }
@@ -126,13 +125,13 @@ record BeanFields(
                 description.findPropertyInclusion(config.getDefaultPropertyInclusion(description.getBeanClass()));
         for (BeanPropertyDefinition definition : description.findProperties()) {
             // The name of an unwrapped property has a prefix or suffix.
-            if (definition.couldSerialize() && (definition.getName().equals(property.getName())
-                    || (member != null && member.equals(definition.getNonConstructorMutator())))) {
+            if (definition.couldSerialize()
+                    && (definition.getName().equals(property.getName())
+                            || (member != null && member.equals(definition.getNonConstructorMutator())))) {
                 inclusion = inclusion.withOverrides(definition.findInclusion());
             }
         }
-        return inclusion.getValueInclusion() != Include.NON_DEFAULT
-                && inclusion.getValueInclusion() != Include.CUSTOM;
+        return inclusion.getValueInclusion() != Include.NON_DEFAULT && inclusion.getValueInclusion() != Include.CUSTOM;
     }
 
     private static Set<String> listWrittenNames(BeanDescription description, List<BeanPropertyDefinition> readable) {

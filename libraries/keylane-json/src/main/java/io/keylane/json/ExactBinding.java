@@ -1,6 +1,5 @@
 package io.keylane.json;
 
-import java.nio.file.Path;
 import com.fasterxml.jackson.annotation.JsonFormat.Value;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -30,6 +29,7 @@ import com.fasterxml.jackson.databind.type.ReferenceType;
 import com.fasterxml.jackson.databind.util.StdDateFormat;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.sql.Time;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,8 @@ final class ExactBinding extends BeanDeserializerModifier {
             return new StoredTextDeserializer();
         } else if (TimeDeserializer.isTimeClass(type)) {
             return new TimeDeserializer(deserializer, type);
-        } else if (deserializer instanceof FromStringDeserializer || type == Path.class
+        } else if (deserializer instanceof FromStringDeserializer
+                || type == Path.class
                 || type.getPackageName().equals("java.time")) {
             return new TextDeserializer(deserializer);
         }
@@ -141,14 +142,14 @@ final class ExactBinding extends BeanDeserializerModifier {
     private static final class UntypedNumberDeserializer extends JsonDeserializer<Number> {
         @Override
         public Number deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-try {
-return readNumber(parser, context);
-} catch (RuntimeException quotesValue) {
-throw RefusedValueException.forType(parser, Number.class);
-}
-}
+            try {
+                return readNumber(parser, context);
+            } catch (RuntimeException quotesValue) {
+                throw RefusedValueException.forType(parser, Number.class);
+            }
+        }
 
-    private static Number readNumber(JsonParser parser, DeserializationContext context) throws IOException {
+        private static Number readNumber(JsonParser parser, DeserializationContext context) throws IOException {
             boolean isWrittenText = parser.hasToken(JsonToken.VALUE_STRING) && StoredJsonDecoder.isStored(context);
             if (!parser.currentToken().isNumeric() && !isWrittenText) {
                 return (Number) context.handleUnexpectedToken(Number.class, parser);

@@ -122,8 +122,7 @@ final class FieldNameCheck extends DelegatingDeserializer {
 
     @Override
     public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-        if (!(_delegatee instanceof BeanDeserializerBase deserializer)
-                || parser.currentToken() == null) {
+        if (!(_delegatee instanceof BeanDeserializerBase deserializer) || parser.currentToken() == null) {
             return _delegatee.deserialize(parser, context);
         } else if (parser.currentToken().isScalarValue()) {
             return _delegatee.deserialize(
@@ -210,7 +209,10 @@ final class FieldNameCheck extends DelegatingDeserializer {
     private @Nullable Object readObject(
             JsonParser source, BeanFields declared, @Nullable Object mergedBean, DeserializationContext context)
             throws IOException {
-        FieldTracker parser = FieldTracker.wrapParser(declared.hasAlternativeNames() && BufferedObject.isEnabled(context) ? removeRedundantFields(source, declared, context) : source);
+        FieldTracker parser = FieldTracker.wrapParser(
+                declared.hasAlternativeNames() && BufferedObject.isEnabled(context)
+                        ? removeRedundantFields(source, declared, context)
+                        : source);
         int outerCount = getIgnoredNames(context).size();
         int outerPartCount = UnwrappedFields.getPendingParts(context).size();
         Object bean = mergedBean == null
@@ -237,8 +239,7 @@ final class FieldNameCheck extends DelegatingDeserializer {
             return bean;
         }
         for (SettableBeanProperty property : declared.mandatoryProperties()) {
-            if (isComplete
-                    && isMissing(property, declared, parser)) {
+            if (isComplete && isMissing(property, declared, parser)) {
                 checkOptional(property, parser, context);
             }
         }

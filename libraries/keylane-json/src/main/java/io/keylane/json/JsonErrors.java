@@ -1,9 +1,7 @@
 package io.keylane.json;
 
-import com.fasterxml.jackson.core.JsonParser;
-import io.keylane.api.serialization.CodecException;
-import io.keylane.api.function.InvalidRecordException;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -14,6 +12,8 @@ import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import io.keylane.api.function.InvalidRecordException;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -41,9 +41,12 @@ final class JsonErrors {
 
     /** Returns what to throw for {@code exception}, which may come from a deserializer or setter of the job. */
     static RuntimeException createReadError(Exception exception, JsonParser inputParser) {
-        String message = exception instanceof IOException ioError ? describeError(ioError) : describeUnknownError(exception);
+        String message =
+                exception instanceof IOException ioError ? describeError(ioError) : describeUnknownError(exception);
         Exception applicationFailure = ApplicationFailures.findFailure(exception, inputParser);
-        return applicationFailure == null ? new MalformedBytesException(message) : new CodecException(message, applicationFailure);
+        return applicationFailure == null
+                ? new MalformedBytesException(message)
+                : new CodecException(message, applicationFailure);
     }
 
     /** Returns what to throw for {@code exception}, which may come from a serializer or getter of the job. */

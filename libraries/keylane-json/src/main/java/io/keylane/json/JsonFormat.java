@@ -1,7 +1,5 @@
 package io.keylane.json;
 
-import io.keylane.api.serialization.CodecException;
-import io.keylane.api.function.InvalidRecordException;
 import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -17,8 +15,10 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.JsonMapping;
 import io.keylane.api.serialization.KeyFormats;
@@ -212,7 +212,8 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
                 ? storedFactory.createParser(reader.getArray(), offset, length)
                 : objectReader.createParser(reader.getArray(), offset, length)) {
             try {
-                return objectReader.readValue(storedFactory == null && check != null ? check.wrapParser(parser) : parser);
+                return objectReader.readValue(
+                        storedFactory == null && check != null ? check.wrapParser(parser) : parser);
             } catch (Exception exception) {
                 throw JsonErrors.createReadError(exception, parser);
             }

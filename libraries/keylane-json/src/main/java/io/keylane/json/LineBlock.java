@@ -1,11 +1,11 @@
 package io.keylane.json;
 
-import io.keylane.api.serialization.CodecException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;

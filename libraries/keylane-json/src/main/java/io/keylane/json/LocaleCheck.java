@@ -17,7 +17,8 @@ import java.util.Locale;
 
 /** Refuses to write a locale that would change. Jackson writes {@link Locale#toString}, on which stored keys depend. */
 final class LocaleCheck extends BeanSerializerModifier {
-    static final String UNREADABLE_LOCALE = "the language tag cannot be read back from the text of Locale.toString; use String";
+    static final String UNREADABLE_LOCALE =
+            "the language tag cannot be read back from the text of Locale.toString; use String";
 
     private static final long serialVersionUID = 1;
     private static final ObjectReader LOCALE_READER = new ObjectMapper().readerFor(Locale.class);
@@ -27,15 +28,19 @@ final class LocaleCheck extends BeanSerializerModifier {
     }
 
     @Override
-    public JsonSerializer<?> modifySerializer(SerializationConfig config, BeanDescription description, JsonSerializer<?> serializer) {
+    public JsonSerializer<?> modifySerializer(
+            SerializationConfig config, BeanDescription description, JsonSerializer<?> serializer) {
         return description.getBeanClass() == Locale.class && ExactBinding.isFromJackson(serializer)
                 ? new CheckedSerializer(false)
                 : serializer;
     }
 
     @Override
-    public JsonSerializer<?> modifyKeySerializer(SerializationConfig config, JavaType type, BeanDescription description, JsonSerializer<?> serializer) {
-        return type.hasRawClass(Locale.class) && ExactBinding.isFromJackson(serializer) ? new CheckedSerializer(true) : serializer;
+    public JsonSerializer<?> modifyKeySerializer(
+            SerializationConfig config, JavaType type, BeanDescription description, JsonSerializer<?> serializer) {
+        return type.hasRawClass(Locale.class) && ExactBinding.isFromJackson(serializer)
+                ? new CheckedSerializer(true)
+                : serializer;
     }
 
     private static final class CheckedSerializer extends StdScalarSerializer<Locale> {

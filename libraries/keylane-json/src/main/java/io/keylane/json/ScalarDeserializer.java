@@ -129,10 +129,10 @@ final class ScalarDeserializer extends DelegatingDeserializer {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
         try {
-return _delegatee.deserialize(checkInput(parser, context), context);
-} catch (RuntimeException quotesValue) {
-throw RefusedValueException.forType(parser, scalarClass);
-}
+            return _delegatee.deserialize(checkInput(parser, context), context);
+        } catch (RuntimeException quotesValue) {
+            throw RefusedValueException.forType(parser, scalarClass);
+        }
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.keylane.json;
 
-import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import java.io.IOException;
 import java.util.IllformedLocaleException;
 import java.util.Locale;
@@ -34,11 +34,11 @@ final class TextDeserializer extends DelegatingDeserializer {
         boolean isCoerced = _delegatee instanceof FromStringDeserializer
                 && (parser.currentToken().isNumeric() || parser.currentToken().isBoolean());
         Object value;
-try {
-value = _delegatee.deserialize(parser, context);
-} catch (ValueInstantiationException | RuntimeException quotesValue) {
-throw RefusedValueException.forType(parser, handledType());
-}
+        try {
+            value = _delegatee.deserialize(parser, context);
+        } catch (ValueInstantiationException | RuntimeException quotesValue) {
+            throw RefusedValueException.forType(parser, handledType());
+        }
         if (StoredJsonDecoder.isStored(context)) {
             return value;
         } else if (value == null

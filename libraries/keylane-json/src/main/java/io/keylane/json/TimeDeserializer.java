@@ -137,12 +137,12 @@ final class TimeDeserializer extends DelegatingDeserializer {
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-try {
-return readTime(parser, context);
-} catch (RuntimeException quotesValue) {
-throw RefusedValueException.forType(parser, timeClass);
-}
-}
+        try {
+            return readTime(parser, context);
+        } catch (RuntimeException quotesValue) {
+            throw RefusedValueException.forType(parser, timeClass);
+        }
+    }
 
     private Object readTime(JsonParser parser, DeserializationContext context) throws IOException {
         boolean isStored = StoredJsonDecoder.isStored(context);

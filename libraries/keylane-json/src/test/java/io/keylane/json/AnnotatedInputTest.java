@@ -1,7 +1,5 @@
 package io.keylane.json;
 
-import java.util.Comparator;
-import io.keylane.api.function.InvalidRecordException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,11 +12,13 @@ import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializer;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -201,7 +201,10 @@ class AnnotatedInputTest {
         var format = JsonFormat.forClass(Locales.class);
         Locale locale = Locale.forLanguageTag(tag);
 
-        for (var serializer : List.of(format, format.withFormatHistory(List.of(format.getValueFormat())), format.withStoredKeyFormat(format.getKeyFormat()))) {
+        for (var serializer : List.of(
+                format,
+                format.withFormatHistory(List.of(format.getValueFormat())),
+                format.withStoredKeyFormat(format.getKeyFormat()))) {
             for (var value : List.of(new Locales(locale, Map.of()), new Locales(Locale.US, createNames(locale)))) {
                 assertThatThrownBy(() -> serializer.toBytes(value))
                         .isInstanceOf(InvalidRecordException.class)

@@ -1,6 +1,5 @@
 package io.keylane.json;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Date;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -387,7 +387,8 @@ class WrittenInputTest {
             "weekYear":"2026-03-02"                | Y is the week-based year
             """)
     void refusesIncompleteOrChangedValue(String field, String expectedCause) {
-        assertThatThrownBy(() -> FORMAT.fromBytes(("{" + field + "}").getBytes(StandardCharsets.UTF_8))).hasMessageContaining(expectedCause);
+        assertThatThrownBy(() -> FORMAT.fromBytes(("{" + field + "}").getBytes(StandardCharsets.UTF_8)))
+                .hasMessageContaining(expectedCause);
     }
 
     @Test

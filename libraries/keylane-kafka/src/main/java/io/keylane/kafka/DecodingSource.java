@@ -1,7 +1,5 @@
 package io.keylane.kafka;
 
-import io.keylane.api.serialization.CodecException;
-import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionBoundary;
@@ -10,7 +8,9 @@ import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.UnattributedException;
+import io.keylane.api.serialization.CodecException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

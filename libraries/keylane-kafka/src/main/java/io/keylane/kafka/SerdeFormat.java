@@ -1,10 +1,10 @@
 package io.keylane.kafka;
 
-import java.util.function.Predicate;
 import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
@@ -37,7 +37,8 @@ public final class SerdeFormat<T> implements Serializer<T> {
      *
      * @param isInvalidRecord selects the exceptions of {@code serde} that are due to its input, and not to an outage
      */
-    public static <T> SerdeFormat<T> forSerde(String name, Serde<T> serde, Predicate<? super Exception> isInvalidRecord) {
+    public static <T> SerdeFormat<T> forSerde(
+            String name, Serde<T> serde, Predicate<? super Exception> isInvalidRecord) {
         return new SerdeFormat<>(name, serde, isInvalidRecord);
     }
 
@@ -76,7 +77,10 @@ public final class SerdeFormat<T> implements Serializer<T> {
 
     private RuntimeException translateException(RuntimeException exception) {
         return isInvalidRecord.test(exception)
-                ? new InvalidRecordException("The serde name='%s' refused a value with %s".formatted(name, exception.getClass().getName()), exception)
+                ? new InvalidRecordException(
+                        "The serde name='%s' refused a value with %s"
+                                .formatted(name, exception.getClass().getName()),
+                        exception)
                 : exception;
     }
 }

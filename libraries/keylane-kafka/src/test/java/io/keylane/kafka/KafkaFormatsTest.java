@@ -1,7 +1,5 @@
 package io.keylane.kafka;
 
-import io.keylane.api.serialization.CodecException;
-import io.keylane.api.function.InvalidRecordException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,9 +10,11 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.Serializers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -156,7 +156,8 @@ class KafkaFormatsTest extends BrokerFixture {
 
     @Test
     void translatesOnlySelectedExceptionsOfSerde() {
-        SerdeFormat<Long> format = SerdeFormat.forSerde("totals", Serdes.Long(), SerializationException.class::isInstance);
+        SerdeFormat<Long> format =
+                SerdeFormat.forSerde("totals", Serdes.Long(), SerializationException.class::isInstance);
 
         assertThatThrownBy(() -> format.fromBytes(new byte[1])).isInstanceOf(InvalidRecordException.class);
         assertThatThrownBy(() -> SerdeFormat.forSerde("totals", Serdes.Long()).fromBytes(new byte[1]))

@@ -11,7 +11,15 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
+import io.keylane.api.DataStream;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Either;
 import io.keylane.api.serialization.FormatEvolution;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,5 +172,59 @@ class ProtobufEvolutionTest {
         assertThat(readded.fromBytes(stored).toByteArray()).containsExactly(0x08, 1);
         assertThat(readded.fromBytes(readded.toBytes(format.fromBytes(stored))).toByteArray())
                 .isEqualTo(stored);
+    }
+
+    @Test
+    void readsReaddedFieldOfConnectedStreamAsAbsent() throws Exception {
+        var format = createFormat(FIELDS);
+        var full = connectFormats(format, format);
+        var reduced = connectFormats(createFormat("1 payer INT32"), format);
+        var original = full.withFormatHistory(List.of(full.getValueFormat()));
+        var readded =
+                full.withFormatHistory(List.of(full.getValueFormat(), reduced.getValueFormat(), full.getValueFormat()));
+        var message = format.fromBytes(new byte[] {0x08, 1, 0x10, 2});
+
+        assertThat(readded.fromBytes(original.toBytes(new Either.First<>(message))))
+                .isEqualTo(new Either.First<>(format.fromBytes(new byte[] {0x08, 1})));
+        assertThat(readded.fromBytes(original.toBytes(new Either.Second<>(message))))
+                .isEqualTo(new Either.Second<>(message));
+        assertThat(readded.fromBytes(readded.toBytes(new Either.First<>(message))))
+                .isEqualTo(new Either.First<>(message));
+    }
+
+    @Test
+    void readsConnectedRecordOfThirdReleaseWithItsLastFormat() throws Exception {
+        var format = createFormat(FIELDS);
+        var full = connectFormats(format, format);
+        String reduced = connectFormats(createFormat("1 payer INT32"), format).getValueFormat();
+        String released = full.getValueFormat().replace("composite-2: ", "composite: ");
+        String releasedReduced = reduced.replace("composite-2: ", "composite: ");
+        byte[] stored = {0, 0x08, 1, 0x10, 2};
+
+        assertThat(full.withFormatHistory(List.of(full.getFormat(), releasedReduced, released, full.getValueFormat()))
+                        .fromBytes(stored))
+                .isEqualTo(full.fromBytes(stored));
+        for (String removal : List.of(releasedReduced, reduced)) {
+            assertThat(full.withFormatHistory(List.of(released, removal, full.getValueFormat()))
+                            .fromBytes(stored))
+                    .isEqualTo(new Either.First<>(format.fromBytes(new byte[] {0x08, 1})));
+        }
+    }
+
+    private static <T> Serializer<Either<T, T>> connectFormats(Serializer<T> first, Serializer<T> second) {
+        DataStream<T> records = new JobGraph().readFrom("records", new Source<T>() {
+            @Override
+            public List<PartitionOffset> discoverPartitions() {
+                return List.of();
+            }
+
+            @Override
+            public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+                throw new UnsupportedOperationException();
+            }
+        });
+        return records.keyBy(Object::toString, Serializers.STRING, first)
+                .connect(records.keyBy(Object::toString, Serializers.STRING, second))
+                .getRecordSerializer();
     }
 }

@@ -1,6 +1,5 @@
 package io.keylane.testing;
 
-import io.keylane.api.function.InvalidRecordException;
 import static io.keylane.testing.GraphJob.keyEvents;
 import static io.keylane.testing.GraphJob.readEvents;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.keylane.api.DataStream;
 import io.keylane.api.KeyedStream;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
@@ -101,7 +101,8 @@ class DeadLetterTest {
         JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
                     DataStream<Event> events = readEvents(graph, "events").withDeadLetters(DEAD);
                     events.union(events.getSideOutput(DEAD).map(letter -> (Event) letter.input()))
-                            .map(event -> failAt(event, 1)).writeTo(Placeholders.createSink());
+                            .map(event -> failAt(event, 1))
+                            .writeTo(Placeholders.createSink());
                 }))
                 .start();
 
@@ -160,7 +161,7 @@ class DeadLetterTest {
                             .withDeadLetters(DEAD)
                             .process("first", new Forwarder());
                     first.writeTo(Placeholders.createSink());
-writeLetters(first);
+                    writeLetters(first);
                     writeLetters(keyEvents(first.map(event -> new Event(null, 0)))
                             .withDeadLetters(DEAD)
                             .process("second", new Forwarder()));

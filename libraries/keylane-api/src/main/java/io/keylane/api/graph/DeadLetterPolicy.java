@@ -44,6 +44,7 @@ public record DeadLetterPolicy(SideOutput<DeadLetter> tag, Predicate<? super Exc
     private static boolean isExcluded(Throwable exception) {
         return Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSE_COUNT)
-                .anyMatch(cause -> cause instanceof UnattributedException || cause instanceof ConnectorUnavailableException);
+                .anyMatch(cause ->
+                        cause instanceof UnattributedException || cause instanceof ConnectorUnavailableException);
     }
 }

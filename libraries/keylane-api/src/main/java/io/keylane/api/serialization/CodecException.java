@@ -15,6 +15,8 @@ public final class CodecException extends IllegalStateException {
 
     /** Returns the cause of a {@code CodecException}, and any other {@code exception} itself. */
     public static Exception unwrapException(Exception exception) {
-        return exception instanceof CodecException ? (Exception) Objects.requireNonNull(exception.getCause()) : exception;
+        return exception instanceof CodecException
+                ? (Exception) Objects.requireNonNull(exception.getCause())
+                : exception;
     }
 }

@@ -7,29 +7,33 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The value format of a serializer that embeds the bytes of others without a format index.
+ * The value format of a serializer that embeds the bytes of others.
  *
  * @param format its {@link Serializer#getFormat}, which cannot change; releases before 0.3.0 stored only that
  * @param partFormats the {@link Serializer#getValueFormat} of each embedded serializer, which may change compatibly
+ * @param isIndexed whether each embedded value has its format index, which release 0.3.0 did not store
  */
-public record CompositeFormat(String format, List<String> partFormats) {
-    private static final String PREFIX = "composite: ";
+public record CompositeFormat(String format, List<String> partFormats, boolean isIndexed) {
+    private static final String UNINDEXED_PREFIX = "composite: ";
+    private static final String INDEXED_PREFIX = "composite-2: ";
 
     /** Returns null unless {@code text} is a result of {@link #toFormat}. */
-    static @Nullable CompositeFormat parseFormat(String text) {
-        if (!text.startsWith(PREFIX)) {
+    public static @Nullable CompositeFormat parseFormat(String text) {
+        boolean isIndexed = text.startsWith(INDEXED_PREFIX);
+        if (!isIndexed && !text.startsWith(UNINDEXED_PREFIX)) {
             return null;
         }
-        List<String> formats = Arrays.stream(text.substring(PREFIX.length()).split(" ", -1))
+        List<String> formats = Arrays.stream(
+                        text.substring(text.indexOf(' ') + 1).split(" ", -1))
                 .map(ResolvingFormat::unescapeName)
                 .toList();
-        return new CompositeFormat(formats.get(0), formats.subList(1, formats.size()));
+        return new CompositeFormat(formats.get(0), formats.subList(1, formats.size()), isIndexed);
     }
 
     public String toFormat() {
         return Stream.concat(Stream.of(format), partFormats.stream())
                 .map(ResolvingFormat::escapeName)
-                .collect(Collectors.joining(" ", PREFIX, ""));
+                .collect(Collectors.joining(" ", isIndexed ? INDEXED_PREFIX : UNINDEXED_PREFIX, ""));
     }
 
     /** Returns why this format cannot read values of {@code storedFormat}, or null. */

@@ -1,8 +1,8 @@
 package io.keylane.api.serialization;
 
-import java.lang.reflect.UndeclaredThrowableException;
 import io.keylane.api.function.InvalidRecordException;
 import java.lang.invoke.MethodHandle;
+import java.lang.reflect.UndeclaredThrowableException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +104,9 @@ final class RecordSerializer<T> implements Serializer<T> {
             throw new MalformedBytesException(
                     "A constructor rejected the decoded components of record=" + recordClass.getName(), exception);
         } catch (Throwable throwable) {
-            throw new CodecException("A constructor of record=" + recordClass.getName() + " failed", throwable instanceof Exception exception ? exception : new UndeclaredThrowableException(throwable));
+            throw new CodecException(
+                    "A constructor of record=" + recordClass.getName() + " failed",
+                    throwable instanceof Exception exception ? exception : new UndeclaredThrowableException(throwable));
         }
         ValueEncoding.checkEnd(reader, codec.format());
         return recordClass.cast(value);

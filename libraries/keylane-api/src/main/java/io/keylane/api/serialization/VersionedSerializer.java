@@ -55,6 +55,11 @@ public final class VersionedSerializer<T> implements Serializer<T> {
         return decoders.get(index).apply(reader);
     }
 
+    /** Returns the function that reads a value of format {@code index} that has no prefix. */
+    public Function<ByteReader, T> getDecoder(int index) {
+        return decoders.get(index);
+    }
+
     @Override
     public String getFormat() {
         return declared.getFormat();

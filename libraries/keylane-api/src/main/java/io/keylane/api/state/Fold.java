@@ -35,9 +35,8 @@ public final class Fold<I, A, R> {
 
     /** {@code serializer} copies each value, because {@code reducer} may change its arguments. */
     public static <V> Fold<V, V, V> fromReducer(BinaryOperator<V> reducer, Serializer<V> serializer) {
-        UnaryOperator<V> copier = value -> serializer.isImmutable()
-                ? value
-                : serializer.fromBytes(serializer.toBytes(value));
+        UnaryOperator<V> copier =
+                value -> serializer.isImmutable() ? value : serializer.fromBytes(serializer.toBytes(value));
         return new Fold<>(
                 copier,
                 (accumulator, value) -> reducer.apply(accumulator, copier.apply(value)),

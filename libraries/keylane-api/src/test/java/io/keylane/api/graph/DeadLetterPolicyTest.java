@@ -11,26 +11,32 @@ import java.io.EOFException;
 import org.junit.jupiter.api.Test;
 
 class DeadLetterPolicyTest {
-    private final DeadLetterPolicy policy = new DeadLetterPolicy(new SideOutput<>("dead"), NumberFormatException.class::isInstance);
+    private final DeadLetterPolicy policy =
+            new DeadLetterPolicy(new SideOutput<>("dead"), NumberFormatException.class::isInstance);
 
     @Test
     void appliesPredicateToExceptionThatSourceRelays() {
         var invalidNumber = new CodecException("line 1", new CodecException("field 'a'", new NumberFormatException()));
 
         assertThat(policy.acceptsRejection(invalidNumber)).isTrue();
-        assertThat(policy.acceptsRejection(new CodecException("line 1", new EOFException()))).isFalse();
+        assertThat(policy.acceptsRejection(new CodecException("line 1", new EOFException())))
+                .isFalse();
     }
 
     @Test
     void acceptsRecordThatSourceItselfRejects() {
-        assertThat(policy.acceptsRejection(new ConnectorException("line 1 is too long"))).isTrue();
+        assertThat(policy.acceptsRejection(new ConnectorException("line 1 is too long")))
+                .isTrue();
     }
 
     @Test
     void keepsRecordThatIsDeclaredValidDespitePredicate() {
         var permissive = new DeadLetterPolicy(policy.tag(), exception -> true);
 
-        assertThat(permissive.acceptsException(new ConnectorUnavailableException("registry", new EOFException()))).isFalse();
-        assertThat(permissive.acceptsRejection(new ConnectorException("line 1", new UnattributedException(new StackOverflowError())))).isFalse();
+        assertThat(permissive.acceptsException(new ConnectorUnavailableException("registry", new EOFException())))
+                .isFalse();
+        assertThat(permissive.acceptsRejection(
+                        new ConnectorException("line 1", new UnattributedException(new StackOverflowError()))))
+                .isFalse();
     }
 }

@@ -1,10 +1,10 @@
 package io.keylane.api.serialization;
 
-import io.keylane.api.function.InvalidRecordException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.keylane.api.function.InvalidRecordException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
@@ -11,6 +10,7 @@ import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.api.function.UnattributedException;
+import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;

@@ -139,8 +139,11 @@ class RequestReader implements StateReader {
     final <M> void writeMapKey(MapState<M, ?> state, M mapKey) {
         writeStateKey(state);
         int prefixLength = keyWriter.getSize();
-        getInvocation().key.operator.getMapKeySerializer(state).write(Objects.requireNonNull(mapKey, "mapKey"),
-                keyWriter);
+        getInvocation()
+                .key
+                .operator
+                .getMapKeySerializer(state)
+                .write(Objects.requireNonNull(mapKey, "mapKey"), keyWriter);
         SizeLimits.checkKeySize("map key", keyWriter.getSize() - prefixLength);
     }
 

@@ -1,7 +1,7 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.Limits;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.message.StorageMessage.Segment;

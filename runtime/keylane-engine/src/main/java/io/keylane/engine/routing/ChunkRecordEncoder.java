@@ -73,6 +73,8 @@ public final class ChunkRecordEncoder {
     }
 
     Object decodeRecord(Operation.Process<Object, Object, Object> operation) {
-        return operation.recordSerializer().read(new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength));
+        return operation
+                .recordSerializer()
+                .read(new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength));
     }
 }

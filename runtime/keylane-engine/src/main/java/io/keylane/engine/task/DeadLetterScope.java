@@ -69,6 +69,7 @@ record DeadLetterScope(@Nullable GraphNode receiver, boolean isWithinInvocation)
     private static boolean reachesOperator(JobGraph graph, GraphNode node, int maxKeyedDepth) {
         return node.operation() instanceof Operation.Process
                 ? node.keyedDepth() <= maxKeyedDepth
-                : graph.listConsumers(node, null).stream().anyMatch(child -> reachesOperator(graph, child, maxKeyedDepth));
+                : graph.listConsumers(node, null).stream()
+                        .anyMatch(child -> reachesOperator(graph, child, maxKeyedDepth));
     }
 }

@@ -1,13 +1,12 @@
 package io.keylane.engine.task;
 
-import java.util.function.BiPredicate;
-import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.UnattributedException;
+import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.RecordCounter;
@@ -20,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -94,14 +94,16 @@ final class StepFailures {
         return createHandler(source, DeadLetterScope.NONE, DeadLetterPolicy::acceptsRejection);
     }
 
-    private SourceDriver.RejectionHandler createHandler(GraphNode node, DeadLetterScope scope, BiPredicate<DeadLetterPolicy, Exception> acceptsFailure) {
+    private SourceDriver.RejectionHandler createHandler(
+            GraphNode node, DeadLetterScope scope, BiPredicate<DeadLetterPolicy, Exception> acceptsFailure) {
         GraphNode receiver = scope.findReceiver(graph, node);
         if (receiver == null) {
             return (input, failure) -> false;
         }
         receivers.add(receiver);
         DeadLetterPolicy policy = Objects.requireNonNull(receiver.findDeadLetterPolicy());
-        return (input, failure) -> acceptsFailure.test(policy, failure) && emitDeadLetter(receiver, node, input, failure);
+        return (input, failure) ->
+                acceptsFailure.test(policy, failure) && emitDeadLetter(receiver, node, input, failure);
     }
 
     /** Must follow the creation of all steps, because a dead letter may pass through the step that causes it. */

@@ -1,7 +1,5 @@
 package io.keylane.engine.task;
 
-import java.util.function.Predicate;
-import io.keylane.api.function.InvalidRecordException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 
@@ -10,6 +8,7 @@ import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.StateReader;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,7 +140,8 @@ class RecordOutcomeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"key-write", "key-read", "record-write", "record-read", "value-write", "map-key-write", "sink"})
+    @ValueSource(
+            strings = {"key-write", "key-read", "record-write", "record-read", "value-write", "map-key-write", "sink"})
     void keepsRecordIfCodecReadsAClosedConnection(String step) {
         IOException endOfStream = catchIOException(() -> new DataInputStream(InputStream.nullInputStream()).readLong());
 
@@ -152,7 +153,8 @@ class RecordOutcomeTest {
     @ValueSource(strings = {"map", "body", "callback", "record-read", "value-write", "sink"})
     void keepsRecordUnlessExceptionItselfDeclaresItInvalid(String step) {
         assertRecordIsKept(new Fault(step, new IllegalArgumentException("Unknown schema id")));
-        assertRecordIsKept(new Fault(step, new IllegalStateException("Invalid response", new MalformedBytesException("Injected"))));
+        assertRecordIsKept(new Fault(
+                step, new IllegalStateException("Invalid response", new MalformedBytesException("Injected"))));
     }
 
     @ParameterizedTest
@@ -167,7 +169,8 @@ class RecordOutcomeTest {
 
     @Test
     void keepsRecordIfStoredValueIsUnreadable() {
-        assertRecordIsKept(createScenario(new Fault("value-read", new MalformedBytesException("Injected")), false, exception -> true));
+        assertRecordIsKept(createScenario(
+                new Fault("value-read", new MalformedBytesException("Injected")), false, exception -> true));
     }
 
     @Test
@@ -178,7 +181,8 @@ class RecordOutcomeTest {
     @ParameterizedTest
     @ValueSource(strings = {"map", "body", "callback", "record-read", "value-write", "sink"})
     void coversCheckedExceptionThatPredicateAccepts(String step) {
-        TaskScenario scenario = createScenario(new Fault(step, new IOException("Injected")), false, IOException.class::isInstance);
+        TaskScenario scenario =
+                createScenario(new Fault(step, new IOException("Injected")), false, IOException.class::isInstance);
         scenario.sendEvent("bad", 0, "");
         scenario.commitInput();
 

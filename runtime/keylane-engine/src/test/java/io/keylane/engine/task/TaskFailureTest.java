@@ -150,7 +150,9 @@ class TaskFailureTest {
         TaskScenario scenario = new TaskScenario(
                 events -> events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
                         .withDeadLetters(DEAD_LETTERS, exception -> true)
-                        .process("operator", function).getSideOutput(DEAD_LETTERS).map(Object::toString),
+                        .process("operator", function)
+                        .getSideOutput(DEAD_LETTERS)
+                        .map(Object::toString),
                 TaskScenario.DEFAULT_LIMITS,
                 TaskTiming.DEFAULT);
         scenario.sendEvent("key", 0, "");

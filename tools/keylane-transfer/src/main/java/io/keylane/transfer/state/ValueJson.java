@@ -1,6 +1,5 @@
 package io.keylane.transfer.state;
 
-import io.keylane.api.serialization.CodecException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
@@ -19,6 +18,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.keylane.api.Limits;
+import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.JsonMapping;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.ResolvingFormat;
