@@ -11,6 +11,7 @@
   <modules>
     <module>libraries/keylane-api</module>
     <module>runtime/keylane-protocol</module>
+    <module>runtime/keylane-state-client</module>
     <module>runtime/keylane-engine</module>
     <module>runtime/keylane-node</module>
     <module>runtime/keylane-store</module>
@@ -63,6 +64,11 @@
       <dependency>
         <groupId>io.keylane</groupId>
         <artifactId>keylane-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-state-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -176,6 +182,13 @@
       <dependency>
         <groupId>io.keylane</groupId>
         <artifactId>keylane-protocol</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-state-client</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
         <scope>test</scope>

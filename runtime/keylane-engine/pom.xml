@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.keylane</groupId>
-      <artifactId>keylane-protocol</artifactId>
+      <artifactId>keylane-state-client</artifactId>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>
@@ -40,6 +40,11 @@
       <artifactId>keylane-protocol</artifactId>
       <classifier>simulation</classifier>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-state-client</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
 </project>

@@ -2,7 +2,6 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.exchange.ExchangeSettings;
 import io.keylane.engine.output.PublisherSettings;
 import io.keylane.engine.task.TaskLimits;
@@ -16,6 +15,7 @@ import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.StateExport;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.stateclient.ClientSettings;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;

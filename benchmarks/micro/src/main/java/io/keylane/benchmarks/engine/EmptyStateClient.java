@@ -1,7 +1,7 @@
 package io.keylane.benchmarks.engine;
 
-import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.stateclient.StateClient;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,6 @@
 package io.keylane.engine.chain;
 
 import io.keylane.api.function.Timer;
-import io.keylane.engine.client.StateClient;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.OperatorException;
@@ -16,6 +15,7 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.stateclient.StateClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

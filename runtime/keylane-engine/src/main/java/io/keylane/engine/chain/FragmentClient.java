@@ -1,8 +1,8 @@
 package io.keylane.engine.chain;
 
-import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.StateClient;
 
 /**
  * One fragment's view of its task's storage client. The {@link ChainedTask} closes the

@@ -2,11 +2,11 @@ package io.keylane.engine.chain;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.MalformedBytesException;
-import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
+import io.keylane.stateclient.StateClient;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -2,7 +2,6 @@ package io.keylane.engine.chain;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.GraphNode;
-import io.keylane.engine.client.StateClient;
 import io.keylane.engine.task.Fragment;
 import io.keylane.engine.task.Task;
 import io.keylane.engine.task.TaskContext;
@@ -12,6 +11,7 @@ import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.StateClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 

@@ -2,10 +2,10 @@ package io.keylane.engine.collection;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.cache.StateCache;
-import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
+import io.keylane.stateclient.StateClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

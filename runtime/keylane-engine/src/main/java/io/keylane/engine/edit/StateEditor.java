@@ -1,9 +1,5 @@
 package io.keylane.engine.edit;
 
-import io.keylane.engine.client.ClientContext;
-import io.keylane.engine.client.ClientSettings;
-import io.keylane.engine.client.PageReader;
-import io.keylane.engine.client.StateClient;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
@@ -19,6 +15,10 @@ import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.stateclient.ClientContext;
+import io.keylane.stateclient.ClientSettings;
+import io.keylane.stateclient.PageReader;
+import io.keylane.stateclient.StateClient;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,7 +2,6 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.function.TimeDomain;
 import io.keylane.engine.cache.StateCache;
-import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
@@ -17,6 +16,7 @@ import io.keylane.engine.timer.TimerExecutor;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.stateclient.StateClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.keylane.engine.keyed;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
-import io.keylane.engine.client.StateClient;
+import io.keylane.stateclient.StateClient;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.keylane.engine.output;
 
 import io.keylane.api.connector.Destination;
-import io.keylane.engine.client.PageReader;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.Environment;
+import io.keylane.stateclient.PageReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

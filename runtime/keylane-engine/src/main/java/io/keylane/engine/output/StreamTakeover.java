@@ -1,12 +1,12 @@
 package io.keylane.engine.output;
 
 import io.keylane.api.connector.StreamWriter;
-import io.keylane.engine.client.PageReader;
 import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.stateclient.PageReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.keylane.engine.staging;
 
-import io.keylane.engine.client.ClientContext;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage.SegmentsMissing;
 import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.TrafficClass;
+import io.keylane.stateclient.ClientContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;

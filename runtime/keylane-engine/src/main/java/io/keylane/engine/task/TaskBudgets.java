@@ -1,7 +1,6 @@
 package io.keylane.engine.task;
 
 import io.keylane.engine.cache.StateCache;
-import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.flow.InputFlow;
@@ -11,6 +10,7 @@ import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.stateclient.StateClient;
 
 /**
  * Keeps a task's memory within its {@link TaskLimits}, by evicting entries and by refusing new work.

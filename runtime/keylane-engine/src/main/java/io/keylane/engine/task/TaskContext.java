@@ -1,9 +1,9 @@
 package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
-import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.StateClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.keylane.engine.timer;
 
-import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.StorageKeys;
+import io.keylane.stateclient.StateClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

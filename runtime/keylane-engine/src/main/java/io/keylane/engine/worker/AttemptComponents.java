@@ -1,9 +1,6 @@
 package io.keylane.engine.worker;
 
 import io.keylane.engine.chain.TaskFactory;
-import io.keylane.engine.client.ClientContext;
-import io.keylane.engine.client.PageReader;
-import io.keylane.engine.client.ReplicaReader;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.flow.InputFlows;
@@ -14,6 +11,9 @@ import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.Environment;
+import io.keylane.stateclient.ClientContext;
+import io.keylane.stateclient.PageReader;
+import io.keylane.stateclient.ReplicaReader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

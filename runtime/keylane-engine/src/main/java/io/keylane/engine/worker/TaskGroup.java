@@ -1,10 +1,10 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.client.ClientContext;
-import io.keylane.engine.client.ReplicaReader;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.ClientContext;
+import io.keylane.stateclient.ReplicaReader;
 import java.util.function.Consumer;
 
 /**

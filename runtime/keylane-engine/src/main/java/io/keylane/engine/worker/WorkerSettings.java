@@ -1,9 +1,9 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.exchange.ExchangeSettings;
 import io.keylane.engine.output.PublisherSettings;
 import io.keylane.engine.task.TaskLimits;
+import io.keylane.stateclient.ClientSettings;
 import java.time.Duration;
 
 /**

@@ -3,9 +3,9 @@ package io.keylane.engine.task;
 import static io.keylane.engine.model.Choices.chooseOne;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.StateClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;

@@ -1,11 +1,11 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.client.FakeStorageNode;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.stateclient.FakeStorageNode;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

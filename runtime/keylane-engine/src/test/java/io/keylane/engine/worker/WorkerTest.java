@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
-import io.keylane.engine.client.ClientSettings;
-import io.keylane.engine.client.FakeStorageNode;
 import io.keylane.engine.exchange.ExchangeSettings;
 import io.keylane.engine.output.PublisherSettings;
 import io.keylane.engine.task.TaskLimits;
@@ -18,6 +16,8 @@ import io.keylane.protocol.testing.NetworkConditions;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.stateclient.ClientSettings;
+import io.keylane.stateclient.FakeStorageNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;

@@ -3,7 +3,6 @@ package io.keylane.simulation.cluster;
 import static io.keylane.engine.model.Choices.chooseOne;
 
 import io.keylane.coordinator.CoordinatorSettings;
-import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.exchange.ExchangeSettings;
 import io.keylane.engine.model.Features;
 import io.keylane.engine.model.Program;
@@ -12,6 +11,7 @@ import io.keylane.engine.task.RandomLimits;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.MembershipSettings;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.stateclient.ClientSettings;
 import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.runtime.StorageSettings;
 import java.time.Duration;

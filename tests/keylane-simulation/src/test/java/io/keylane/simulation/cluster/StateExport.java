@@ -1,15 +1,15 @@
 package io.keylane.simulation.cluster;
 
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.client.ClientContext;
-import io.keylane.engine.client.ClientSettings;
-import io.keylane.engine.client.PageReader;
 import io.keylane.engine.edit.PortableEntries;
 import io.keylane.engine.edit.ShardRange;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.check.PromiseChecker;
+import io.keylane.stateclient.ClientContext;
+import io.keylane.stateclient.ClientSettings;
+import io.keylane.stateclient.PageReader;
 import java.util.ArrayList;
 import java.util.List;
 

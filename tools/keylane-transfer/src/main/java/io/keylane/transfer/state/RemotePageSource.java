@@ -1,14 +1,14 @@
 package io.keylane.transfer.state;
 
 import io.keylane.admin.ClusterAccess;
-import io.keylane.engine.client.ClientContext;
-import io.keylane.engine.client.ClientSettings;
-import io.keylane.engine.client.PageReader;
-import io.keylane.engine.client.StateClient;
 import io.keylane.engine.edit.ShardRange;
 import io.keylane.node.ClientEnvironment;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.stateclient.ClientContext;
+import io.keylane.stateclient.ClientSettings;
+import io.keylane.stateclient.PageReader;
+import io.keylane.stateclient.StateClient;
 
 /** Reads pages of a pinned checkpoint from the storage nodes. The reader runs on the environment's main loop. */
 final class RemotePageSource implements CheckpointScanner.PageSource, AutoCloseable {

@@ -1,4 +1,4 @@
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
 import io.keylane.protocol.Placement;
 import java.util.ArrayList;

@@ -1,10 +1,9 @@
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.Message;
@@ -18,43 +17,42 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
 
 /** One client of six shards and four fake storage nodes, of which the last holds no shard. */
-final class ClientFixture {
-    static final int SHARD_COUNT = 6;
-    static final CheckpointId PARENT = new CheckpointId(1, 10);
+public final class ClientFixture {
+    public static final int SHARD_COUNT = 6;
+    public static final CheckpointId PARENT = new CheckpointId(1, 10);
 
-    final SimulatedCluster cluster;
-    final List<FakeStorageNode> nodes;
+    public final SimulatedCluster cluster;
+    public final List<FakeStorageNode> nodes;
     final MeterRegistry registry = new SimpleMeterRegistry();
     final ReplicaReader reader;
     final StateClient client;
-    final EpochStager stager;
+    public final ClientContext context;
     final List<Long> latencyMillis = new ArrayList<>();
     /** Reads go to this many shards in turn. */
     int readShardCount = SHARD_COUNT;
 
+    public BiConsumer<String, StorageMessage> responseListener = (senderName, response) -> {};
     boolean areReadsUrgent = true;
     int issuedReadCount;
     int completedReadCount;
 
-    ClientFixture(long seed, ClientSettings settings) {
+    public ClientFixture(long seed, ClientSettings settings) {
         cluster = new SimulatedCluster(seed);
         nodes = FakeStorageNode.startNodes(cluster, 4);
         SimulatedNode worker = cluster.startNode("worker");
-        var context = new ClientContext(
+        context = new ClientContext(
                 worker.getMainLoop(), worker.getTransport(), new StorageMessage.Client(1, 2, 0), settings);
         var placement = FakeStorageNode.createPlacement(1, SHARD_COUNT);
         reader = new ReplicaReader(context, 2, PARENT, placement);
         client = reader.createClient(0, registry);
-        stager = new EpochStager(
-                context, IntStream.range(0, SHARD_COUNT).toArray(), PARENT, placement, new SimpleMeterRegistry());
         worker.getTransport().setHandler(new MessageHandler() {
             @Override
             public void handleMessage(String senderName, Message message) {
                 reader.handleResponse((StorageMessage) message);
-                stager.handleResponse(senderName, (StorageMessage) message);
+                responseListener.accept(senderName, (StorageMessage) message);
             }
 
             @Override

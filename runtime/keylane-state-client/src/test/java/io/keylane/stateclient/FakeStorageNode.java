@@ -1,4 +1,4 @@
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -33,10 +33,10 @@ public final class FakeStorageNode implements MessageHandler {
             ? random.nextLong(50 * MILLISECOND, 60 * MILLISECOND)
             : random.nextLong(2 * MILLISECOND, 10 * MILLISECOND);
 
-    final SimulatedNode node;
-    final List<StorageMessage> requests = new ArrayList<>();
-    ToLongFunction<RandomGenerator> latency = REMOTE_LATENCY;
-    Status status = Status.OK;
+    public final SimulatedNode node;
+    public final List<StorageMessage> requests = new ArrayList<>();
+    public ToLongFunction<RandomGenerator> latency = REMOTE_LATENCY;
+    public Status status = Status.OK;
     boolean isStateOnDevice;
     boolean returnsWrongValues;
     long readCount;

@@ -1,4 +1,4 @@
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
 import java.util.Arrays;
 

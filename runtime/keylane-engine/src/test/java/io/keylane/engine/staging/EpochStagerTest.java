@@ -1,4 +1,4 @@
-package io.keylane.engine.client;
+package io.keylane.engine.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -12,6 +12,10 @@ import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.testing.NetworkConditions;
+import io.keylane.stateclient.ClientFixture;
+import io.keylane.stateclient.ClientSettings;
+import io.keylane.stateclient.FakeStorageNode;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,14 +32,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EpochStagerTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
 
-    private ClientFixture fixture = new ClientFixture(1, ClientSettings.DEFAULT);
+    private ClientFixture fixture;
+    private EpochStager stager;
     private final List<Long> durableEpochs = new ArrayList<>();
     private final List<Integer> placementVersions = new ArrayList<>();
+
+    @BeforeEach
+    void createDefaultStager() {
+        createStager(1, ClientSettings.DEFAULT);
+    }
+
+    private void createStager(long seed, ClientSettings settings) {
+        fixture = new ClientFixture(seed, settings);
+        stager = new EpochStager(
+                fixture.context,
+                IntStream.range(0, ClientFixture.SHARD_COUNT).toArray(),
+                ClientFixture.PARENT,
+                FakeStorageNode.createPlacement(1, ClientFixture.SHARD_COUNT),
+                new SimpleMeterRegistry());
+        fixture.responseListener = stager::handleResponse;
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void reportsEpochsInOrderAndOnlyWithQuorumOnUnreliableNetwork(long seed) {
-        fixture = new ClientFixture(seed, ClientSettings.DEFAULT);
+        createStager(seed, ClientSettings.DEFAULT);
         fixture.cluster.getNetwork().setConditions(NetworkConditions.UNRELIABLE);
         for (long epoch = 11; epoch <= 60; epoch++) {
             stageEpoch(epoch, 1 << 20);
@@ -63,7 +85,7 @@ class EpochStagerTest {
 
     @Test
     void sendsSegmentAbovePartSizeInParts() {
-        fixture = new ClientFixture(1, ClientSettings.DEFAULT.withSegmentPartBytes(250));
+        createStager(1, ClientSettings.DEFAULT.withSegmentPartBytes(250));
         ByteWriter entries = new ByteWriter();
         for (int index = 0; index < 6; index++) {
             Entries.writeKey(entries, new byte[] {(byte) index}, 0, 1);
@@ -74,7 +96,7 @@ class EpochStagerTest {
                         shard, shard == 0 ? entries.toByteArray() : new byte[0], new byte[0]))
                 .toList();
 
-        fixture.stager.stageEpoch(11, 0, segments, version -> {});
+        stager.stageEpoch(11, 0, segments, version -> {});
         fixture.cluster.runFor(SETTLE_TIME);
 
         assertThat(getStageRequests(0))
@@ -93,7 +115,7 @@ class EpochStagerTest {
         IntStream.range(0, ClientFixture.SHARD_COUNT)
                 .forEach(shard -> segments.add(new StorageMessage.Segment(shard, new byte[0], new byte[0])));
 
-        fixture.stager.stageEpoch(11, 0, segments, version -> {});
+        stager.stageEpoch(11, 0, segments, version -> {});
         fixture.cluster.runFor(SETTLE_TIME);
 
         assertThat(getStageRequests(0))
@@ -105,14 +127,14 @@ class EpochStagerTest {
 
     @Test
     void sendsOutboxAbovePartSizeInParts() {
-        fixture = new ClientFixture(1, ClientSettings.DEFAULT.withSegmentPartBytes(250));
+        createStager(1, ClientSettings.DEFAULT.withSegmentPartBytes(250));
         byte[] outbox = createEntries(0, 1000);
         byte[] entries = {1, 'k', 0};
         List<StorageMessage.Segment> segments = IntStream.range(0, ClientFixture.SHARD_COUNT)
                 .mapToObj(shard -> new StorageMessage.Segment(shard, entries, shard == 0 ? outbox : new byte[0]))
                 .toList();
 
-        fixture.stager.stageEpoch(11, 0, segments, version -> {});
+        stager.stageEpoch(11, 0, segments, version -> {});
         fixture.cluster.runFor(SETTLE_TIME);
 
         List<StorageMessage.Segment> parts = getStageRequests(0).stream()
@@ -129,7 +151,7 @@ class EpochStagerTest {
     @Test
     void repeatsLinearNumberOfPartsToNodeThatAcceptsOnePerQuery() {
         int partCount = 200;
-        fixture = new ClientFixture(1, ClientSettings.DEFAULT.withSegmentPartBytes(100));
+        createStager(1, ClientSettings.DEFAULT.withSegmentPartBytes(100));
         AtomicInteger acceptedCount = new AtomicInteger();
         AtomicInteger sentCount = new AtomicInteger();
         AtomicBoolean hasSpace = new AtomicBoolean(true);
@@ -160,7 +182,7 @@ class EpochStagerTest {
                         shard, new byte[0], createEntries(shard, shard == 0 ? 100 * partCount : 0)))
                 .toList();
 
-        fixture.stager.stageEpoch(11, 0, segments, version -> {});
+        stager.stageEpoch(11, 0, segments, version -> {});
         fixture.cluster.runUntil(() -> acceptedCount.get() == partCount, SETTLE_TIME);
 
         assertThat(sentCount).hasValueLessThanOrEqualTo(3 * partCount);
@@ -217,7 +239,7 @@ class EpochStagerTest {
         fixture.cluster.runFor(SETTLE_TIME);
         assertThat(durableEpochs).hasSize(20);
 
-        fixture.stager.completeCheckpoint(30);
+        stager.completeCheckpoint(30);
         fixture.nodes.get(2).node.setPaused(false);
         fixture.cluster.runFor(SETTLE_TIME);
         // Six epochs of 3 MiB exceed the backlog limit of 16 MiB.
@@ -271,7 +293,7 @@ class EpochStagerTest {
         moveShardZero(2, true);
         stageEpoch(11, 100);
         fixture.cluster.runFor(SETTLE_TIME);
-        fixture.stager.updatePlacement(FakeStorageNode.createPlacement(3, ClientFixture.SHARD_COUNT));
+        stager.updatePlacement(FakeStorageNode.createPlacement(3, ClientFixture.SHARD_COUNT));
 
         assertThat(placementVersions).containsExactly(3);
     }
@@ -279,7 +301,7 @@ class EpochStagerTest {
     @Test
     void refusesEpochWithoutOneSegmentPerShard() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> fixture.stager.stageEpoch(11, 0, List.of(), version -> {}))
+                .isThrownBy(() -> stager.stageEpoch(11, 0, List.of(), version -> {}))
                 .withMessageContaining("segmentCount=0");
     }
 
@@ -298,7 +320,7 @@ class EpochStagerTest {
         List<StorageMessage.Segment> segments = IntStream.range(0, ClientFixture.SHARD_COUNT)
                 .mapToObj(shard -> new StorageMessage.Segment(shard, createEntries(shard, segmentBytes), new byte[0]))
                 .toList();
-        fixture.stager.stageEpoch(epoch, 0, segments, placementVersion -> {
+        stager.stageEpoch(epoch, 0, segments, placementVersion -> {
             for (StorageMessage.Segment segment : segments) {
                 assertThat(fixture.nodes)
                         .filteredOn(
@@ -318,7 +340,7 @@ class EpochStagerTest {
     }
 
     private void moveShardZero(int version, boolean isJoint) {
-        fixture.stager.updatePlacement(FakeStorageNode.createPlacement(
+        stager.updatePlacement(FakeStorageNode.createPlacement(
                 version, ClientFixture.SHARD_COUNT, new Placement.ShardMove(0, 0, 3, isJoint)));
     }
 

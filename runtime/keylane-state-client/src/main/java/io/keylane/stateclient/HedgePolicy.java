@@ -1,4 +1,4 @@
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
 /**
  * The delays of repeated transmissions. The hedge delay is a multiple of the 90th percentile of the latency.

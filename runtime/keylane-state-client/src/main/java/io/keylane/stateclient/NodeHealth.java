@@ -1,4 +1,4 @@
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
 /**
  * Decides whether requests avoid one storage node. A dead, paused, slow or lagging node all look the same: most of its

@@ -1,6 +1,6 @@
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
-import static io.keylane.engine.client.FakeStorageNode.MILLISECOND;
+import static io.keylane.stateclient.FakeStorageNode.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
 /**
  * The budget of repeated transmissions. Each request earns a tenth of a hedge, and a hedge that wins is refunded, so only

@@ -1,5 +1,5 @@
 /** A task's client of the storage nodes. */
 @NullMarked
-package io.keylane.engine.client;
+package io.keylane.stateclient;
 
 import org.jspecify.annotations.NullMarked;
