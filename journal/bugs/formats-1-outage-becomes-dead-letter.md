@@ -62,3 +62,20 @@ With a mapper that is not from `createMapperBuilder`, the unchecked exceptions a
 **Tests.** `RecordOutcomeTest.keepsRecordUnlessExceptionItselfDeclaresItInvalid` and `keepsRecordIfCodecReadsAClosedConnection`, `DeadLetterPolicyTest`, `JsonErrorsTest.passesOnUndeclaredExceptionOfDeserializer`.
 
 **Cost.** A job that rejected records with plain exceptions restarts at such a record until it declares them.
+
+**Reproduction jobs.** Five of them reject records with plain exceptions, and need this change in each call:
+
+```diff
+-.withDeadLetters(tag)
++.withDeadLetters(tag, CLASS.class::isInstance)
+```
+
+| Job | `CLASS` |
+|---|---|
+| `UnionJob` (api-5) | `NullPointerException` |
+| `WindowFailureJob` (api-7) | `ArithmeticException` |
+| `ConversionJob` (api-9) | `IllegalArgumentException` |
+| `UncoveredFailureJob` (api-11; api-6 runs unchanged) | `IOException` |
+| `HistoryJob` | `PlannedFailure` |
+
+`TriageJob` stores a [refused locale](sinks-6-json-locale-round-trip.md) in each mode. To test the outage alone, its copy has `en-US` for `en-US-u-ca-gregory-x-foo`.

@@ -15,3 +15,5 @@
 **Completed in 0.4.0.** `LocaleCheck` refuses the write of such a locale too, as a value, a key or a map key. Writing a language tag only for these locales was rejected:
 stored text with a hyphen is read without correction, so it would need a new format. Each written locale is parsed once; not measured.
 `AnnotatedInputTest.refusesToWriteLocaleThatCannotBeReadBack` replaces the expected failure, and `storesEachAvailableLocale` shows that no locale of the JDK is refused.
+
+The refusal was first an `InvalidRecordException`. A job that stored one constant locale then turned 100 of 100 valid records into dead letters, so it now fails the attempt.

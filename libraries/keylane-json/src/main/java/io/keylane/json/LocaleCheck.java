@@ -3,12 +3,12 @@ package io.keylane.json;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.std.StdScalarSerializer;
@@ -56,7 +56,9 @@ final class LocaleCheck extends BeanSerializerModifier {
         @Override
         public void serialize(Locale locale, JsonGenerator generator, SerializerProvider provider) throws IOException {
             if (!canReadBack(locale)) {
-                throw JsonMappingException.from(generator, UNREADABLE_LOCALE);
+                // The job has built this locale, so its record may be valid.
+                throw InvalidDefinitionException.from(
+                        generator, UNREADABLE_LOCALE, provider.constructType(Locale.class));
             } else if (isMapKey) {
                 generator.writeFieldName(locale.toString());
             } else {

@@ -12,7 +12,6 @@ import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializer;
 import java.math.BigDecimal;
@@ -207,7 +206,7 @@ class AnnotatedInputTest {
                 format.withStoredKeyFormat(format.getKeyFormat()))) {
             for (var value : List.of(new Locales(locale, Map.of()), new Locales(Locale.US, createNames(locale)))) {
                 assertThatThrownBy(() -> serializer.toBytes(value))
-                        .isInstanceOf(InvalidRecordException.class)
+                        .isExactlyInstanceOf(IllegalArgumentException.class)
                         .hasMessageContaining("Locale.toString");
             }
         }
