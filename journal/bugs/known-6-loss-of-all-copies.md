@@ -17,6 +17,7 @@ The leader now applies a committed checkpoint, attempt or placement only once on
 Elections, stops and imports were [added later](control-2-election-confirms-commit-without-backup.md).
 
 **Failed attempt.** With a wait for each commit, a cut between all coordinators and all storage nodes left one checkpoint per timeout, and `DiagnosisScenarioTest.namesCutOfAllCoordinatorsWhileOutputFlows` failed. Those waits protected nothing. The test then showed that the one remaining wait was blamed on the coordinators' disks, so that finding now gives way to the one about the cut.
+Its first condition, any three unreachable storage nodes, also hid a slow commit while a zone was down. It now gives way only if the cut is itself reported (`DiagnosisTest.namesSlowCommitWhileThreeStorageNodesAreDown`).
 
 **Rejected.** Writing the backup before the Raft commit: it could then hold a checkpoint that a later attempt has abandoned.
 

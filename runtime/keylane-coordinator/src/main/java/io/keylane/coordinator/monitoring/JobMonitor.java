@@ -2,6 +2,7 @@ package io.keylane.coordinator.monitoring;
 
 import io.keylane.api.function.Timer;
 import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.admin.CheckpointPhase;
 import io.keylane.coordinator.admin.JobSample;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
@@ -142,7 +143,7 @@ public final class JobMonitor {
                         settings.expectedWorkerCount(),
                         nowMillis)
                 .listFindings());
-        findings.addFindings(createSpeedDiagnosis(job, status, workers).listFindings());
+        findings.addFindings(createSpeedDiagnosis(job, status, workers, shards).listFindings());
         findings.addFindings(stagingLatencies.findSlowNodes(status.storageNodes()));
         findings.addFinding(
                 EventTimeDiagnosis.findFutureWatermark(job.recoveryPoint(), nowMillis, maxEventTimeLeadMillis));
@@ -193,7 +194,8 @@ public final class JobMonitor {
                         .minus(settings.checkpoints().interval());
     }
 
-    private SpeedDiagnosis createSpeedDiagnosis(JobRecord job, StatusResponse status, List<WorkerObservation> workers) {
+    private SpeedDiagnosis createSpeedDiagnosis(
+            JobRecord job, StatusResponse status, List<WorkerObservation> workers, ShardHealth shards) {
         Map<String, ProcessorSample> processors = new TreeMap<>();
         Map<String, Double> readMillisByWorker = new TreeMap<>();
         for (WorkerObservation worker : workers) {
@@ -204,11 +206,15 @@ public final class JobMonitor {
         statisticsByWorker.forEach((name, received) -> readMillisByWorker.put(
                 name, received.statistics().measurements().readLatencyMillis()));
         readMillisByWorker.values().removeIf(millis -> millis == 0);
+        PhaseDuration longestPhase = recentPhases.findLongestPhase(getNanos());
+        // A commit waits for its backup on the storage nodes, so the finding about the cut names the cause.
+        boolean isDelayedByCut =
+                shards.isLeaderCutOff() && longestPhase != null && longestPhase.phase() == CheckpointPhase.COMMIT;
         return new SpeedDiagnosis(
                 status,
                 processors,
                 readMillisByWorker,
-                recentPhases.findLongestPhase(getNanos()),
+                isDelayedByCut ? null : longestPhase,
                 !job.attempt().listMergedSources().isEmpty());
     }
 

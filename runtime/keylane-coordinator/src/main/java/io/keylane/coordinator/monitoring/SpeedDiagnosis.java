@@ -10,7 +10,6 @@ import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.health.Symptom;
 import io.keylane.coordinator.health.WorkerSpeeds;
 import io.keylane.protocol.Measurements;
-import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import java.util.List;
 import java.util.Locale;
@@ -189,11 +188,6 @@ record SpeedDiagnosis(
                         List.of(), "a checkpoint takes %,d ms, because %s", checkpoint.durationMillis(), calls);
     }
 
-    /** A commit then waits for its backup, and the finding about those nodes names the cause. */
-    private boolean mayMissAllBackupHolders() {
-        return status.storageNodes().stream().filter(node -> !node.isAlive()).count() >= Placement.REPLICA_COUNT;
-    }
-
     private @Nullable Finding findLongPhase() {
         if (longestPhase == null || !hasPhaseOver(MAX_PHASE_MILLIS)) {
             return null;
@@ -219,13 +213,11 @@ record SpeedDiagnosis(
                         "a checkpoint waits %,d ms for a storage quorum; check the storage nodes' disks and network",
                         millis);
             case COMMIT ->
-                mayMissAllBackupHolders()
-                        ? null
-                        : Cause.CHECKPOINT_SLOW.createFinding(
-                                List.of(node),
-                                "a checkpoint waits %,d ms for its commit by '%s'; check the disks and network of the coordinators and storage nodes",
-                                millis,
-                                node);
+                Cause.CHECKPOINT_SLOW.createFinding(
+                        List.of(node),
+                        "a checkpoint waits %,d ms for its commit by '%s'; check the disks and network of the coordinators and storage nodes",
+                        millis,
+                        node);
             case PUBLICATION ->
                 Cause.CHECKPOINT_SLOW.createFinding(
                         List.of(), "the destination takes %,d ms to accept the output of a checkpoint", millis);

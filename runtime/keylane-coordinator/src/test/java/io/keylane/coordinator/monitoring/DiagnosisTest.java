@@ -15,6 +15,7 @@ import io.keylane.protocol.Measurements;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,7 @@ class DiagnosisTest {
     private List<KeyStatus> keys = List.of(HOT_KEY);
     private Duration outputDelay = Duration.ofMillis(50);
     private Duration checkpointDelay = Duration.ZERO;
+    private List<StatusResponse.StorageNodeStatus> storageNodes = List.of();
     private ShardHealth shards = ShardHealth.HEALTHY;
     private Map<String, ProcessorSample> processors = Map.of();
     private Map<String, Double> readMillisByWorker = Map.of();
@@ -64,7 +66,7 @@ class DiagnosisTest {
                         failure,
                         3,
                         List.of(worker),
-                        List.of(),
+                        storageNodes,
                         "",
                         Measurements.NONE,
                         List.of(),
@@ -216,6 +218,18 @@ class DiagnosisTest {
         assertThat(describeCondition()).startsWith("Healthy");
         addPhases(longPhase, 800);
         assertThat(describeCondition()).startsWith("Slow").contains("800 ms", expectedText);
+    }
+
+    @Test
+    void namesSlowCommitWhileThreeStorageNodesAreDown() {
+        storageNodes = Stream.of("storage-3", "storage-6", "storage-9")
+                .map(name -> new StatusResponse.StorageNodeStatus(
+                        name, "zone-0", false, false, 4, 4, 0, "", ScrubReport.EMPTY))
+                .toList();
+        addPhases(CheckpointPhase.COMMIT, 900);
+        addPhases(CheckpointPhase.COMMIT, 900);
+
+        assertThat(describeCondition()).startsWith("Slow: a checkpoint waits 900 ms for its commit by 'node'");
     }
 
     private void addPhases(CheckpointPhase longPhase, long longMillis) {
