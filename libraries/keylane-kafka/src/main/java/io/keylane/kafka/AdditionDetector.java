@@ -42,6 +42,7 @@ final class AdditionDetector {
     private final String topic;
     private final int partitionCount;
     private final List<PartitionBoundary> boundaries;
+    private final List<Long> oldestOffsets;
     private final long deadlineMillis = BrokerClient.getMonotonicMillis() + TIMEOUT_MILLIS;
 
     AdditionDetector(SharedClients clients, String topic, int partitionCount, List<PartitionBoundary> boundaries) {
@@ -49,6 +50,7 @@ final class AdditionDetector {
         this.topic = topic;
         this.partitionCount = partitionCount;
         this.boundaries = boundaries;
+        oldestOffsets = listOffsets(OffsetQuery.Target.LOG_START);
     }
 
     /** Returns why the records from {@code startOffsets} on may have been written with counts that no boundary separates, or null. */
@@ -56,7 +58,6 @@ final class AdditionDetector {
     String findEvidence(List<Long> startOffsets) {
         String evidence = findEvidenceFromOffsets(startOffsets);
         // An import may set any retained offset, whatever the start setting.
-        List<Long> oldestOffsets = listOffsets(OffsetQuery.Target.LOG_START);
         return evidence != null || oldestOffsets.equals(startOffsets)
                 ? evidence
                 : findEvidenceFromOffsets(oldestOffsets);
@@ -157,7 +158,9 @@ final class AdditionDetector {
             IntToLongFunction getStartOffset, List<Long> endOffsets, IntFunction<KeySample.Limits> getLimits) {
         List<KeySample> samples = IntStream.range(0, endOffsets.size())
                 .mapToObj(partition -> new KeySample(
-                        partition, Math.max(0, getStartOffset.applyAsLong(partition)), getLimits.apply(partition)))
+                        partition,
+                        Math.max(oldestOffsets.get(partition), getStartOffset.applyAsLong(partition)),
+                        getLimits.apply(partition)))
                 .toList();
         var scanner = new LogScanner(FETCH_BYTES);
         samples.forEach(sample -> scanner.addRange(

@@ -10,11 +10,21 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.RetryLoop;
+import java.io.DataOutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +146,32 @@ class PartitionAdditionTest extends BrokerFixture {
 
         assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
         assertThat(broker.getProxy().getRequestCount() - formerCount).isLessThan(60);
+    }
+
+    @Test
+    void repeatsSampleAfterUnknownServerError() throws Exception {
+        source = KafkaSource.builder(
+                        createClusterBuilder(broker.getProxy().getAddress()).build(), topic)
+                .build();
+        var fetch = broker.getProxy().holdNextRequest(ApiKeys.FETCH);
+        var movement = CompletableFuture.supplyAsync(source::discoverKeyMovement);
+
+        ByteBuffer request = ByteBuffer.wrap(fetch.get().frame()).position(Integer.BYTES);
+        RequestHeader header = RequestHeader.parse(request);
+        var response = AbstractRequest.parseRequest(ApiKeys.FETCH, header.apiVersion(), new ByteBufferAccessor(request))
+                .request
+                .getErrorResponse(Errors.UNKNOWN_SERVER_ERROR.exception());
+        ByteBuffer bytes = RequestUtils.serialize(
+                header.toResponseHeader().data(),
+                header.toResponseHeader().headerVersion(),
+                response.data(),
+                header.apiVersion());
+        try (var output = new DataOutputStream(fetch.get().client().getOutputStream())) {
+            output.writeInt(bytes.remaining());
+            output.write(Utils.toArray(bytes));
+        }
+
+        assertThat(movement.get()).isEqualTo(KeyMovement.ON_ADDITION);
     }
 
     /** The evidence is a key in two partitions, a late first record, and an empty last partition. */

@@ -162,7 +162,10 @@ public final class LogScanner {
             range.offset =
                     Math.max(range.offset, findOffset(retries, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP));
         } else {
-            retries.recordError(error, "partition %s: %s".formatted(partition, error.message()));
+            // A broker whose queue of remote reads is full reports an unknown error, which KafkaConsumer also retries.
+            retries.recordError(
+                    error == Errors.UNKNOWN_SERVER_ERROR ? Errors.REQUEST_TIMED_OUT : error,
+                    "partition %s: %s".formatted(partition, error.message()));
         }
     }
 }
