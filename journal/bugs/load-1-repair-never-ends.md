@@ -42,3 +42,18 @@ Two tests had described the old mechanism:
 - `RepairTest.boundsLogOfLongCopy` allowed 140 log files, and now 15.
 - `RunRepairTest.resumesCopyAfterEitherSideRestarts` required second copies, and now forbids them. Its limit is relative to an undisturbed repair, which fell from 4.42 to 4.11 MB.
   The interrupted repair fell from 5.82 to 5.62 MB. The factor is now 1.4 instead of 1.35, which lowers the limit from 5.97 to 5.76 MB.
+
+## Measurements
+
+The fraud job on real processes and four shared cores, one run each, with the settings of the symptom unless stated. All output was correct, and each node made 4 copies for its 4 shards.
+
+| Run | Ended after |
+|---|---|
+| An outage of 15 s, after 1.6 million payments | 90 s |
+| Logs of 2 MiB; the same after 2.4 million payments | 95 s; 128 s |
+| No preload | 17 s |
+| The default repair rate, 4.3 million payments, 6,000 per second | 7 s |
+| `cluster decommission` after 1 million payments | About 130 s |
+| `cluster restart` after 1 million payments, each storage node down for 15 s | 345 s for 7 nodes |
+
+Only the first row was also run on 0.3.0. Seeds 940100000 to 940100999 passed in each of the four kinds of random simulation; in them, 3,331 imports applied spill files.
