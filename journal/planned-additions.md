@@ -43,6 +43,19 @@ It can miss one, which the former merge covered: for example, after retention ha
 ## What failed
 
 The first readers never reached the boundary. They still withheld each record that was fetched after an unread partition had appeared, which before a boundary is the whole backlog.
+The merging reader also stopped short of a boundary that followed aborted records.
+
+## Measurements
+
+One run each of the fraud job, on four busy cores.
+
+| Run | Result |
+|---|---|
+| 8,000 events/s, from 8 to 12 partitions; 151,376 events moved | The producers paused for 0.52 s. The p99 rose from 192 ms to 1.95 s, and was below twice the former after 4 s. One new attempt; all output was right. |
+| Two additions behind a backlog, with refunds dated 5 s before their purchases. Before the first boundary: a killed worker, leader and storage node, a stop and an import. | None of 151 moved cards was reversed. |
+| The same additions unplanned, without faults | 114 of 151 were reversed. |
+
+The checker's model needs each card in one partition, so the first run's output was compared with the same events in 12 partitions throughout.
 
 ## Tests
 

@@ -11,4 +11,7 @@ would merge, and the coordinator logs each attempt that merges. A job that [decl
 
 A failed sample still means a merge. Failing the worker instead would stop existing jobs, which need no sample, for a quota or one damaged batch.
 
-**Test.** `PartitionAdditionTest.samplesCustomPartitionerInFewRequestsWithoutMerge`.
+**What failed.** The first fix still merged. Two workers' requests overfilled the broker's queue of remote reads, which it reports as `UNKNOWN_SERVER_ERROR`. The scanner now retries that, as the
+source does. The workers then read 9,033 and 8,967 records, in two runs.
+
+**Tests.** `PartitionAdditionTest.samplesCustomPartitionerInFewRequestsWithoutMerge` and `repeatsSampleAfterUnknownServerError`.
