@@ -10,6 +10,7 @@
 to later attempts. The time is a sum of monotonic intervals, because a stored wall-clock deadline would let a wrong clock end the merge early. A later reader uses the offsets as its first samples, so it scans nothing beyond them.
 
 Joining workers wait only while the merge is 50,000 records or more behind. Without a backlog, a handover repeats no scan, and a restarted worker should not stay out for 5.5 minutes.
+`status` marks a waiting worker, so that commands which add or restart one do not time out.
 
 In one run afterwards, none of 26 samples had a wrong cause or advice, and the longest gap after the added worker was 1.5 s.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.message.ControlMessage.AlignmentReport;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
@@ -119,6 +120,7 @@ final class AlignmentTest {
         cluster.startWorker("worker-2");
         cluster.runForMillis(10_000);
         assertThat(cluster.getJob().attempt().workers()).hasSize(2);
+        assertThat(cluster.getStatus().workers()).hasSize(3).allMatch(StatusResponse.WorkerStatus::hasJoined);
 
         workers.get(0).alignments = Map.of(SOURCE, new AlignmentReport(false, null, false));
         cluster.runUntil(() -> cluster.getJob().attempt().workers().size() == 3, 2000);

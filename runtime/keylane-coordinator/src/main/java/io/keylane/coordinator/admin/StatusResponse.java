@@ -122,6 +122,7 @@ public record StatusResponse(
     /**
      * @param isUnknown as in {@link CoordinatorStatus}
      * @param taskCount the worker's tasks in the current attempt; 0 if it stands by
+     * @param isWaitingForMerge whether it is admitted, but gets its tasks only when a merge has caught up
      */
     public record WorkerStatus(
             String name,
@@ -130,7 +131,12 @@ public record StatusResponse(
             int taskCount,
             long acknowledgedEpoch,
             long publishedEpoch,
-            String waitReason) {
+            String waitReason,
+            boolean isWaitingForMerge) {
+        public boolean hasJoined() {
+            return taskCount > 0 || isWaitingForMerge;
+        }
+
         public boolean isPossiblyAlive() {
             return isAlive || isUnknown;
         }

@@ -101,11 +101,7 @@ final class RescalePolicy {
                     .anyMatch(registration -> !registration.sequentialSources().isEmpty());
             return mergedSources.isEmpty() && !hasSequentialSource ? load.findRebalanceCause(job) : null;
         }
-        // Further workers do not speed up a merge, and a new attempt would scan its backlog again.
-        if (changing.stream().noneMatch(WorkerSession::isLeaving)
-                && mergedSources.stream()
-                        .flatMap(tracker::streamAlignmentReports)
-                        .anyMatch(ControlMessage.AlignmentReport::hasBacklog)) {
+        if (changing.stream().noneMatch(WorkerSession::isLeaving) && hasMergeBacklog(job, tracker)) {
             return null;
         }
         boolean isSettled = changing.stream()
@@ -125,6 +121,13 @@ final class RescalePolicy {
                 && !session.isMemberOf(job)
                 && !job.lifecycle().needsNewWorker()
                 && !hasWaited(session, MAX_JOIN_DELAY_FACTOR);
+    }
+
+    /** Returns whether joining workers wait: they do not speed up a merge, and a new attempt would scan its backlog again. */
+    public static boolean hasMergeBacklog(JobRecord job, CheckpointTracker tracker) {
+        return job.attempt().listMergedSources().stream()
+                .flatMap(tracker::streamAlignmentReports)
+                .anyMatch(ControlMessage.AlignmentReport::hasBacklog);
     }
 
     /** Returns whether a completed checkpoint covers all offsets of the next boundary of {@code source}. */

@@ -240,8 +240,22 @@ final class StatusReporter {
                 String refusal = session.refusal == null ? exclusion : "Refused: " + session.refusal;
                 boolean isWarmingUp =
                         job != null && isAlive && controller.scheduler.rescaling.isWarmingUp(session, job);
+                boolean isWaitingForMerge = job != null
+                        && isAlive
+                        && session.isAdmitted
+                        && refusal.isEmpty()
+                        && !isWarmingUp
+                        && RescalePolicy.hasMergeBacklog(job, controller.getTracker(job));
+                String waitReason = isWaitingForMerge ? "the backlog of a merge" : refusal;
                 statuses.add(new WorkerStatus(
-                        session.getName(), isAlive, isUnknown, 0, 0, 0, isWarmingUp ? "its warm-up" : refusal));
+                        session.getName(),
+                        isAlive,
+                        isUnknown,
+                        0,
+                        0,
+                        0,
+                        isWarmingUp ? "its warm-up" : waitReason,
+                        isWaitingForMerge));
             } else {
                 WorkerProgress progress =
                         controller.getTracker(job).getWorkers().get(index);
@@ -252,7 +266,8 @@ final class StatusReporter {
                         progress.worker.tasks().length,
                         progress.acknowledgedEpoch,
                         progress.publishedEpoch,
-                        progress.waitReason));
+                        progress.waitReason,
+                        false));
             }
         }
         return statuses;

@@ -132,7 +132,7 @@ public final class RollingRestart {
         }
         return expectedWorkers.stream()
                 .filter(name -> status.workers().stream()
-                        .noneMatch(worker -> worker.name().equals(name) && worker.isAlive() && worker.taskCount() > 0))
+                        .noneMatch(worker -> worker.name().equals(name) && worker.isAlive() && worker.hasJoined()))
                 .findFirst()
                 .orElse(null);
     }

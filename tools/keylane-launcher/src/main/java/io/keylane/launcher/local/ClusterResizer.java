@@ -52,7 +52,7 @@ public final class ClusterResizer {
                 .waitForNodes());
     }
 
-    /** Starts workers like the first one of the job, and returns when they have tasks. */
+    /** Starts workers like the first one of the job, and returns when they have joined. */
     public List<LocalNode> addWorkers(@Nullable String jobName, int count, Map<String, String> settings) {
         return directory.runWorkerChange(() -> {
             LocalNode template = cluster.findWorker(jobName);

@@ -110,9 +110,9 @@ final class StartupMonitor {
         } else if (System.nanoTime() - lastNonFailedNanos > FAILURE_CONFIRMATION_DELAY.toNanos()) {
             throw new StartupException("The job failed: " + cause);
         }
-        boolean haveTasks = status.workers().stream()
+        boolean haveJoined = status.workers().stream()
                 .filter(worker -> nodes.stream().anyMatch(node -> node.name().equals(worker.name())))
-                .allMatch(worker -> worker.taskCount() > 0);
-        return hasAllWorkers && haveTasks && (status.jobState() == JobState.RUNNING || hasFinishedAgain(status));
+                .allMatch(StatusResponse.WorkerStatus::hasJoined);
+        return hasAllWorkers && haveJoined && (status.jobState() == JobState.RUNNING || hasFinishedAgain(status));
     }
 }
