@@ -26,6 +26,8 @@
     <module>libraries/keylane-testing</module>
     <module>tools/keylane-admin</module>
     <module>tools/keylane-transfer</module>
+    <module>tools/keylane-gateway</module>
+    <module>libraries/keylane-gateway-client</module>
     <module>tools/keylane-launcher</module>
     <module>tools/keylane-cli</module>
     <module>tests/keylane-simulation</module>
@@ -139,6 +141,16 @@
       <dependency>
         <groupId>io.keylane</groupId>
         <artifactId>keylane-transfer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-gateway-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-storage</artifactId>
     </dependency>
     <dependency>

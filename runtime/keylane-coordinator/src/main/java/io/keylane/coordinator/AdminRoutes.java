@@ -190,14 +190,11 @@ final class AdminRoutes {
     }
 
     private static CheckpointId parseIdentifier(String text) {
-        if (!text.matches("\\d{1,9}-\\d{1,18}")) {
-            throw new IllegalArgumentException(
-                    "after='%s' must be a checkpoint identifier such as 1-250".formatted(text));
+        try {
+            return CheckpointId.parseIdentifier(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("after=" + e.getMessage(), e);
         }
-        int separatorIndex = text.indexOf('-');
-        return new CheckpointId(
-                Integer.parseInt(text.substring(0, separatorIndex)),
-                Long.parseLong(text.substring(separatorIndex + 1)));
     }
 
     private static <T> T parseNumber(Map<String, String> query, String name, Function<String, T> parser) {

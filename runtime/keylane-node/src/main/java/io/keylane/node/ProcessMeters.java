@@ -9,10 +9,10 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 
 /** Meters of CPU, memory and garbage collection. They are read at a scrape, and cost nothing between scrapes. */
-final class ProcessMeters {
+public final class ProcessMeters {
     private ProcessMeters() {}
 
-    static void registerMeters(MeterRegistry registry) {
+    public static void registerMeters(MeterRegistry registry) {
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
         new JvmMemoryMetrics().bindTo(registry);

@@ -76,6 +76,12 @@ public record EventTimeState(
                 keyGroupWatermarks[keyGroup]);
     }
 
+    /** Returns the watermark at which the state of {@code operator} is expired. */
+    public long getExpiryWatermark(String operator, int keyGroup, long[] keyGroupWatermarks) {
+        long watermark = getWatermark(operator, Kind.EFFECTIVE, keyGroup);
+        return Math.min(expiryLimit, Math.max(watermark, keyGroupWatermarks[keyGroup]));
+    }
+
     public boolean hasRemoval(String operator) {
         return operators.stream().anyMatch(entry -> entry.kind == Kind.REMOVAL && entry.operator.equals(operator));
     }

@@ -21,7 +21,6 @@ public record PinnedCheckpoint(
         Map<String, List<Integer>> formerPartitionCounts) {
     /** Returns the watermark at which the state of {@code operator} is expired. */
     public long getExpiryWatermark(String operator, int keyGroup) {
-        long watermark = eventTime.getWatermark(operator, EventTimeState.Kind.EFFECTIVE, keyGroup);
-        return Math.min(eventTime.expiryLimit(), Math.max(watermark, keyGroupWatermarks[keyGroup]));
+        return eventTime.getExpiryWatermark(operator, keyGroup, keyGroupWatermarks);
     }
 }

@@ -4,7 +4,7 @@ package io.keylane.stateclient;
  * The budget of repeated transmissions. Each request earns a tenth of a hedge, and a hedge that wins is refunded, so only
  * useless hedges are limited. Retries of requests that a node may still be working on draw from the same budget.
  */
-final class HedgeBudget {
+public final class HedgeBudget {
     private static final int TOKENS_PER_HEDGE = 10;
     /** See {@link ReplicaSelector#isStateOnDevice}. Such a hedge is not refunded. */
     private static final int TOKENS_PER_EXPENSIVE_HEDGE = 40;
@@ -17,16 +17,16 @@ final class HedgeBudget {
     private int tokenCount = INITIAL_TOKENS;
     private long refillNanos;
 
-    HedgeBudget(ClientSettings settings, long nowNanos) {
+    public HedgeBudget(ClientSettings settings, long nowNanos) {
         this.settings = settings;
         this.refillNanos = nowNanos;
     }
 
-    void recordRequest() {
+    public void recordRequest() {
         tokenCount = Math.min(MAX_TOKENS, tokenCount + 1);
     }
 
-    void refundHedge() {
+    public void refundHedge() {
         tokenCount = Math.min(MAX_TOKENS, tokenCount + TOKENS_PER_HEDGE);
     }
 
@@ -36,7 +36,7 @@ final class HedgeBudget {
     }
 
     /** If hedges are expensive, half of the budget is for requests that are still open after their first timeout. */
-    boolean admitHedge(boolean isExpensive, int timeoutCount) {
+    public boolean admitHedge(boolean isExpensive, int timeoutCount) {
         return settings.isHedgingEnabled()
                 && (isExpensive
                         ? takeTokens(TOKENS_PER_EXPENSIVE_HEDGE, timeoutCount == 0 ? MAX_TOKENS / 2 : INITIAL_TOKENS)
@@ -44,7 +44,7 @@ final class HedgeBudget {
     }
 
     /** An empty budget is refilled once per {@code maxRetryDelayNanos}, so that retries go on without new requests. */
-    boolean admitRetry(long nowNanos) {
+    public boolean admitRetry(long nowNanos) {
         if (tokenCount < TOKENS_PER_HEDGE && nowNanos - refillNanos >= settings.maxRetryDelayNanos()) {
             refillNanos = nowNanos;
             tokenCount = INITIAL_TOKENS;

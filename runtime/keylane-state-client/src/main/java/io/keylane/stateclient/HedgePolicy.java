@@ -6,7 +6,7 @@ package io.keylane.stateclient;
  * <p>A thread reads mostly from one node, so that percentile follows the node if it slows down. The delay is therefore also
  * limited to a multiple of the time that hedges take. One hedge at a time is timed, even if it loses.
  */
-final class HedgePolicy {
+public final class HedgePolicy {
     private static final double QUANTILE = 0.9;
     private static final double STEP = 1.0 / 64;
     private static final double DELAY_FACTOR = 1.2;
@@ -24,32 +24,32 @@ final class HedgePolicy {
     private long timedHedgeId = NO_REQUEST;
     private long timedHedgeNanos;
 
-    HedgePolicy(ClientSettings settings) {
+    public HedgePolicy(ClientSettings settings) {
         this.settings = settings;
         this.minLatencyNanos = Math.max(1, settings.minHedgeDelayNanos() / DELAY_FACTOR);
         this.latencyQuantileNanos = 1.5 * minLatencyNanos;
         this.maxQuantileNanos = HEDGE_LATENCY_FACTOR * latencyQuantileNanos;
     }
 
-    long getHedgeDelayNanos() {
+    public long getHedgeDelayNanos() {
         return (long) Math.ceil(Math.min(latencyQuantileNanos, maxQuantileNanos) * DELAY_FACTOR);
     }
 
     /** Returns how long a request waits after {@code timeoutCount} timeouts. The first two waits are equal. */
-    long getTimeoutNanos(int timeoutCount) {
+    public long getTimeoutNanos(int timeoutCount) {
         long hedgeDelayNanos = getHedgeDelayNanos();
         long backOffNanos = hedgeDelayNanos << Math.max(0, timeoutCount - 1);
         return Math.max(hedgeDelayNanos, Math.min(backOffNanos, settings.maxRetryDelayNanos()));
     }
 
     /** Returns the age from which a request is also repeated on avoided nodes, and without hedging. */
-    long getRetryTimeoutNanos() {
+    public long getRetryTimeoutNanos() {
         return Math.max(
                 settings.retryTimeoutNanos(), (long) (RETRY_TIMEOUT_FACTOR * DELAY_FACTOR * latencyQuantileNanos));
     }
 
     /** Moves the estimate by a stochastic approximation step, which is at rest where a tenth of the samples is above. */
-    void recordLatency(long latencyNanos) {
+    public void recordLatency(long latencyNanos) {
         if (latencyNanos > latencyQuantileNanos) {
             latencyQuantileNanos = Math.min(MAX_LATENCY_NANOS, latencyQuantileNanos * (1 + STEP * QUANTILE));
         } else {
@@ -59,7 +59,7 @@ final class HedgePolicy {
     }
 
     /** Starts to time the repeated transmission {@code requestId}, unless a recent one is still unanswered. */
-    void recordRepetition(long requestId, long nowNanos) {
+    public void recordRepetition(long requestId, long nowNanos) {
         if ((double) (nowNanos - timedHedgeNanos) > maxQuantileNanos / 2) {
             recordResponse(timedHedgeId, nowNanos);
         }
@@ -70,7 +70,7 @@ final class HedgePolicy {
     }
 
     /** Receives each answer, also those of ended requests. */
-    void recordResponse(long requestId, long nowNanos) {
+    public void recordResponse(long requestId, long nowNanos) {
         if (requestId == timedHedgeId && requestId != NO_REQUEST) {
             timedHedgeId = NO_REQUEST;
             double sampleNanos = Math.max(minLatencyNanos, HEDGE_LATENCY_FACTOR * (nowNanos - timedHedgeNanos));

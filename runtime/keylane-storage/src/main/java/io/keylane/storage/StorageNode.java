@@ -11,6 +11,8 @@ import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.EditMessage;
+import io.keylane.protocol.message.LookupMessage.KeyStatus;
+import io.keylane.protocol.message.LookupMessage.LookupRequest;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.ReplicaReport;
@@ -179,6 +181,13 @@ public final class StorageNode implements MessageHandler {
             StorageMessage refusal = isHandled ? null : Refusals.refuseIfRequest(request, Status.UNAVAILABLE);
             if (refusal != null) {
                 environment.getTransport().sendMessage(senderName, refusal);
+            }
+        } else if (message instanceof LookupRequest request) {
+            if (service == null
+                    || !isHistoryConfirmed()
+                    || request.historyId() != leaderHistoryId
+                    || !service.tryHandleLookup(senderName, request)) {
+                environment.getTransport().sendMessage(senderName, request.createRefusal(KeyStatus.UNAVAILABLE));
             }
         } else if (message instanceof RegistrationRefusal refusal
                 && refusal.incarnation() == incarnation

@@ -47,6 +47,16 @@ public final class StorageRole implements NodeRole {
             "16",
             "The most threads that read the store at once. One runs while reads do not block.",
             SettingParsers.createIntParser(1, 1024));
+    public static final Setting<Integer> LOOKUP_RATE = new Setting<>(
+            "storage.lookup-rate",
+            "200000",
+            "The most reads per second for gateways. A value counts as 1, a page of a map or list as 8, and each KiB as 1 more.",
+            SettingParsers.createIntParser(1, 100_000_000));
+    public static final Setting<Integer> LOOKUP_THREADS = new Setting<>(
+            "storage.lookup-threads",
+            "4",
+            "The most threads that read the store for gateways.",
+            SettingParsers.createIntParser(1, 1024));
     public static final Setting<Long> LOG_FLUSH_SIZE = new Setting<>(
             "storage.log-flush-size",
             "1536MiB",
@@ -94,6 +104,8 @@ public final class StorageRole implements NodeRole {
                 LATENCY,
                 LATENCY_TICK,
                 READER_THREADS,
+                LOOKUP_RATE,
+                LOOKUP_THREADS,
                 LOG_FLUSH_SIZE,
                 LOG_RETENTION_SIZE,
                 REPAIR_RATE,
@@ -166,6 +178,8 @@ public final class StorageRole implements NodeRole {
                         staging.pinWaitNanos()))
                 .withScrub(new StorageSettings.Scrub(
                         configuration.get(SCRUB_INTERVAL).toNanos(), configuration.get(SCRUB_RATE)))
+                .withLookups(
+                        new StorageSettings.Lookups(configuration.get(LOOKUP_RATE), configuration.get(LOOKUP_THREADS)))
                 .withRunCopies(configuration.get(COPY_RUNS))
                 .withReads(new StorageSettings.Reads(
                         configuration.get(LATENCY_TICK).toNanos(),

@@ -10,6 +10,7 @@ import io.keylane.protocol.message.EditMessage;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
 import io.keylane.protocol.message.EditMessage.PurgeRequest;
 import io.keylane.protocol.message.EditMessage.PurgeResponse;
+import io.keylane.protocol.message.LookupMessage.LookupRequest;
 import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.RunMessage;
@@ -22,6 +23,7 @@ import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.storage.latency.ResponseScheduler;
+import io.keylane.storage.lookup.LookupService;
 import io.keylane.storage.repair.NodeThrottles;
 import io.keylane.storage.repair.RunSharing;
 import io.keylane.storage.replica.JobReplica;
@@ -41,6 +43,7 @@ final class StorageService {
     private final ResponseScheduler scheduler;
 
     private final NodeThrottles throttles;
+    private final LookupService lookups;
     private final Scrubber scrubber;
     private final NodePurges nodePurges;
     private final Optional<RunSharing> sharing;
@@ -62,6 +65,7 @@ final class StorageService {
         this.scheduler = scheduler;
 
         this.throttles = new NodeThrottles(context);
+        this.lookups = new LookupService(context, scheduler);
         this.nodePurges = new NodePurges(context);
         this.sharing = context.getStore().getRunExchange().map(exchange -> new RunSharing(context, exchange));
         this.scrubber = new Scrubber(context, usageSupplier, () -> jobs.values().stream()
@@ -93,6 +97,15 @@ final class StorageService {
             job.reads.handleOutboxRequest(senderName, job.replica, outbox);
         }
         return true;
+    }
+
+    /** Returns false if the job is unknown. */
+    boolean tryHandleLookup(String senderName, LookupRequest request) {
+        HostedJob job = jobs.get(request.jobId());
+        if (job != null) {
+            lookups.handleRequest(senderName, job.replica, request);
+        }
+        return job != null;
     }
 
     void handleRepairMessage(String senderName, RepairMessage message) {

@@ -23,20 +23,23 @@ class ArchitectureTest {
     @CsvSource({
         "api, api",
         "protocol, protocol api",
-        "engine, engine protocol api",
+        "stateclient, stateclient protocol api",
+        "engine, engine stateclient protocol api",
         "node, node protocol api",
         "store, store protocol api",
         "storage, storage store node protocol api",
         "coordinator, coordinator node protocol api",
-        "worker, worker engine node protocol api",
+        "worker, worker engine stateclient node protocol api",
         "kafka, kafka api",
         "json, json api",
         "files, files json api",
         "examples, examples kafka files json api",
         "admin, admin coordinator node protocol api",
-        "transfer, transfer admin coordinator storage store engine node protocol api",
-        "launcher, launcher transfer admin coordinator storage worker engine node protocol api",
-        "cli, cli launcher transfer admin coordinator storage worker engine node protocol api"
+        "transfer, transfer admin coordinator storage store engine stateclient node protocol api",
+        "gateway, gateway transfer admin stateclient node protocol api",
+        "gatewayclient, gatewayclient",
+        "launcher, launcher gateway transfer admin coordinator storage worker engine stateclient node protocol api",
+        "cli, cli kafka launcher gateway transfer admin coordinator storage worker engine stateclient node protocol api"
     })
     void dependsOnlyOnLowerModules(String module, String allowedModules) {
         String[] allowedPackages = Arrays.stream(allowedModules.split(" ", -1))
@@ -87,7 +90,7 @@ class ArchitectureTest {
         String forbiddenMethods = "java\\.lang\\.(System\\.(nanoTime|currentTimeMillis)|Math\\.random)\\(.*";
         noClasses()
                 .that()
-                .resideInAPackage("io.keylane.engine..")
+                .resideInAnyPackage("io.keylane.engine..", "io.keylane.stateclient..")
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(forbiddenTypes)

@@ -89,6 +89,7 @@ class DeploymentIT {
                         "{\"operator\":\"counter\",\"key\":42,\"timer\":1000000,\"tag\":\"pending\"}",
                         "{\"operator\":\"counter\",\"key\":42,\"state\":\"count\",\"value\":100}");
         Keylane.runCommand("state", "get", target, classPath, "counter", "text").requireFailure("format='long'");
+        checkGateway(file);
         decommissionNode(target);
         Keylane.runCommand("cluster", "stop", target).requireSuccess();
         assertThat(Keylane.runCommand("status", target).output()).contains("STOPPED");
@@ -106,6 +107,43 @@ class DeploymentIT {
             }
         }
         assertThat(entryNames).isNotEmpty().noneMatch(name -> name.contains("/testing/") || name.contains("/chaos/"));
+    }
+
+    private void checkGateway(Path configurationFile) throws IOException {
+        Path reader = directory.resolve("reader");
+        Keylane.runCommand(
+                        "init",
+                        "--dir",
+                        reader,
+                        "--from",
+                        directory.resolve("authority"),
+                        "--host",
+                        "localhost",
+                        "--role",
+                        "reader")
+                .requireSuccess();
+        assertThat(reader.resolve("security/admin.token")).doesNotExist();
+        Path file = Files.writeString(reader.resolve("keylane.properties"), Files.readString(configurationFile));
+        try (var gateway = GatewayProcess.startGateway(reader.resolve("gateway.log"), "--config", file, classPath)) {
+            assertThat(gateway.url()).hasScheme("https");
+            JsonNode result = Keylane.runProcess(new ProcessBuilder(
+                            "curl",
+                            "--silent",
+                            "--show-error",
+                            "--noproxy",
+                            "*",
+                            "--cacert",
+                            reader.resolve("security/ca.crt").toString(),
+                            "--header",
+                            "Authorization: Bearer "
+                                    + Files.readString(gateway.tokenFile()).strip(),
+                            "--data",
+                            "{\"operator\": \"counter\", \"keys\": [42]}",
+                            gateway.url() + "/v1/lookup"))
+                    .parseJson()
+                    .at("/results/0");
+            assertThat(result.path("key") + " " + result.path("values")).isEqualTo("42 {\"count\":100}");
+        }
     }
 
     private void decommissionNode(List<?> target) throws IOException {

@@ -101,7 +101,7 @@ class MonitoringIT extends AccountClusterFixture {
 
         Set<String> documentedNames = findMetricNames(Files.readString(Path.of("../../docs/reference/metrics.md"))
                 .lines()
-                .filter(line -> line.startsWith("| `"))
+                .filter(line -> line.startsWith("| `") && !line.startsWith("| `keylane_gateway_"))
                 .map(line -> line.split("\\|", 3)[1])
                 .collect(Collectors.joining()));
         assertThat(documentedNames).as("docs/reference/metrics.md").containsExactlyInAnyOrderElementsOf(exposedNames);

@@ -7,6 +7,7 @@ import io.keylane.cli.command.CheckpointsCommand;
 import io.keylane.cli.command.ClusterCommand;
 import io.keylane.cli.command.DashboardCommand;
 import io.keylane.cli.command.DemoCommand;
+import io.keylane.cli.command.GatewayCommand;
 import io.keylane.cli.command.InitCommand;
 import io.keylane.cli.command.NewCommand;
 import io.keylane.cli.command.NodeCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ClusterCommand.class,
             StatusCommand.class,
             DashboardCommand.class,
+            GatewayCommand.class,
             CheckpointsCommand.class,
             SkipCommand.class,
             AddPartitionsCommand.class,

@@ -41,6 +41,7 @@ import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
+import io.keylane.protocol.message.LookupMessage.Subscription;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
@@ -67,6 +68,7 @@ public final class Leader implements MessageHandler {
     private final StorageAdmin storageAdmin;
     private final JobMonitors monitors;
     private final JobControllers controllers;
+    private final LookupSubscribers lookupSubscribers;
     private EventLoop.ScheduledAction tickAction;
 
     public Leader(
@@ -82,6 +84,7 @@ public final class Leader implements MessageHandler {
         this.storage = new StorageRegistry(context);
         this.storageAdmin = new StorageAdmin(context, storage);
         this.monitors = new JobMonitors(context, storage, registry, coordinators);
+        this.lookupSubscribers = new LookupSubscribers(context, storage.recovery::isPending);
         this.controllers = new JobControllers(context, storage);
         storage.recovery.clusterBackups.requireBackup();
         listBackedUpJobs().forEach(job -> context.barrier.requireBackup(JobBackups.getPosition(job)));
@@ -130,6 +133,8 @@ public final class Leader implements MessageHandler {
             monitors.getMonitor(report.jobName()).handleLoadReport(senderName, report);
         } else if (message instanceof HealthReport report && controllers.hasController(report.jobName())) {
             controllers.getController(report.jobName()).workers.handleHealthReport(senderName, report);
+        } else if (message instanceof Subscription subscription) {
+            lookupSubscribers.handleSubscription(senderName, subscription);
         } else if (message instanceof EditRequest request) {
             handleEditRequest(senderName, request);
         }
@@ -404,7 +409,10 @@ public final class Leader implements MessageHandler {
 
         @Override
         public Runnable visitJobUpdate(Change.JobUpdate update) {
-            return () -> announceChange(update);
+            return () -> {
+                lookupSubscribers.announceUpdate(jobName);
+                announceChange(update);
+            };
         }
 
         @Override

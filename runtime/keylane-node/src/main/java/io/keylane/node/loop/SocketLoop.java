@@ -58,10 +58,15 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
     /** {@code pollInterval} is the shortest time between two batches. If it is zero, nothing waits for a batch. */
     public SocketLoop(String name, Duration pollInterval, Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
-        IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), factory);
+        group = createGroup(name, 1);
         batchTimer = pollInterval.isZero() ? null : new BatchTimer(this, pollInterval.toNanos());
         executor = group.next();
+    }
+
+    /** Returns daemon threads for sockets. */
+    public static EventLoopGroup createGroup(String name, int threadCount) {
+        IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name, true), factory);
     }
 
     /** Returns a bootstrap for outgoing connections on this loop. */
@@ -77,6 +82,12 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
      * @param settingName the setting of the port, for the {@link StartupException} if binding fails
      */
     public int bindPort(InetSocketAddress address, String settingName, Consumer<Channel> initializer) {
+        return bindPort(group, address, settingName, initializer);
+    }
+
+    /** Likewise for a group from {@link #createGroup}. */
+    public static int bindPort(
+            EventLoopGroup group, InetSocketAddress address, String settingName, Consumer<Channel> initializer) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(group)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)

@@ -47,7 +47,12 @@ public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
         if (role != null && !roles.contains(role)) {
             return "The certificate of '%s' has roles=%s, expected %s".formatted(nodeName, roles, role);
         }
-        boolean isTool = roles.contains(Role.ADMIN) && nodeName.startsWith(TOOL_NAME_PREFIX);
+        boolean isTool =
+                (roles.contains(Role.ADMIN) || roles.contains(Role.READER)) && nodeName.startsWith(TOOL_NAME_PREFIX);
+        if (!isTool && roles.equals(Set.of(Role.READER))) {
+            // A connection under a node's name would displace that node.
+            return "The certificate of '%s' has only the role reader, which is no node".formatted(nodeName);
+        }
         return isTool || nodeNames.isEmpty() || nodeNames.contains(nodeName)
                 ? null
                 : "The certificate of '%s' was issued only for the nodes %s".formatted(nodeName, nodeNames);

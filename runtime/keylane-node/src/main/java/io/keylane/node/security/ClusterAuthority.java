@@ -6,6 +6,7 @@ import io.keylane.protocol.message.Role;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -75,6 +76,7 @@ public final class ClusterAuthority {
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.CLUSTER_SECRET_FILE), generateSecret());
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.ADMIN_TOKEN_FILE), generateSecret());
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.MONITOR_TOKEN_FILE), generateSecret());
+            PrivateFiles.writeFile(directory.resolve(ClusterCredentials.READER_TOKEN_FILE), generateSecret());
             writeNodeCertificate(directory, directory, "keylane", List.of(), CertificateScope.UNRESTRICTED);
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.CLUSTER_ID_FILE), clusterId + "\n");
             return clusterId;
@@ -100,6 +102,13 @@ public final class ClusterAuthority {
         try {
             prepareDirectory(outputDirectory);
             writeNodeCertificate(authorityDirectory, outputDirectory, name, hosts, scope);
+            if (scope.roles().contains(Role.READER)) {
+                // An authority of release 0.3.0 or earlier lacks it.
+                Path tokenFile = authorityDirectory.resolve(ClusterCredentials.READER_TOKEN_FILE);
+                createMissingToken(tokenFile);
+                PrivateFiles.writeFile(
+                        outputDirectory.resolve(ClusterCredentials.READER_TOKEN_FILE), Files.readString(tokenFile));
+            }
             // The cluster id is last, because it marks the directory as complete.
             for (String fileName : List.of(
                     ClusterCredentials.AUTHORITY_CERTIFICATE_FILE,
@@ -115,6 +124,26 @@ public final class ClusterAuthority {
         } catch (IOException | GeneralSecurityException exception) {
             throw new StartupException(
                     "Cannot issue a certificate into %s: %s".formatted(outputDirectory, exception), exception);
+        }
+    }
+
+    /** Generates {@code file} unless it exists. Concurrent callers get the same token. */
+    public static void createMissingToken(Path file) {
+        if (Files.exists(file)) {
+            return;
+        }
+        try {
+            Path candidate = file.resolveSibling("." + UUID.randomUUID());
+            PrivateFiles.writeFile(candidate, generateSecret());
+            try {
+                Files.createLink(file, candidate);
+            } finally {
+                Files.delete(candidate);
+            }
+        } catch (FileAlreadyExistsException exception) {
+            // Another process has generated it.
+        } catch (IOException exception) {
+            throw new StartupException("Cannot create %s: %s".formatted(file, exception), exception);
         }
     }
 

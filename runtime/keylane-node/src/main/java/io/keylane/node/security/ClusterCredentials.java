@@ -24,6 +24,7 @@ import javax.crypto.spec.SecretKeySpec;
 /** The contents of a security directory. Failures to read it are {@link StartupException}s. Thread-safe. */
 public final class ClusterCredentials {
     public static final String CLUSTER_ID_FILE = "cluster.id";
+    public static final String READER_TOKEN_FILE = "reader.token";
     static final String CLUSTER_SECRET_FILE = "cluster.secret";
     static final String ADMIN_TOKEN_FILE = "admin.token";
     static final String MONITOR_TOKEN_FILE = "monitor.token";
@@ -67,6 +68,20 @@ public final class ClusterCredentials {
             return new ClusterCredentials(directory);
         } catch (IOException | GeneralSecurityException exception) {
             throw describeFailure(directory, exception);
+        }
+    }
+
+    /** Reads a private file with one bearer token. */
+    public static String readToken(Path file) {
+        try {
+            return readTokens(checkPrivate(file), 1).get(0);
+        } catch (NoSuchFileException exception) {
+            throw new StartupException(
+                    "Token file %s does not exist; write the output of 'openssl rand -hex 32' to it, with mode 0600"
+                            .formatted(file),
+                    exception);
+        } catch (IOException exception) {
+            throw describeFailure(file.resolveSibling(""), exception);
         }
     }
 

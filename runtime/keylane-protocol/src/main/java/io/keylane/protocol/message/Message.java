@@ -8,6 +8,7 @@ public sealed interface Message
                 EditMessage,
                 ExchangeMessage,
                 HealthMessage,
+                LookupMessage,
                 RaftMessage,
                 RepairMessage,
                 ReplicaReport,

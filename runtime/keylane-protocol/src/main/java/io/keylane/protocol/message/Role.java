@@ -20,7 +20,9 @@ public enum Role {
     STORAGE,
     WORKER,
     /** A command that reads or edits state. */
-    ADMIN;
+    ADMIN,
+    /** A gateway, which only looks up committed state. */
+    READER;
 
     private record Rule(Set<Role> senders, List<Class<?>> messageTypes) {
         Rule(Set<Role> senders, Class<?>... messageTypes) {
@@ -31,7 +33,9 @@ public enum Role {
     /** The first rule with a supertype of a message applies. */
     private static final List<Rule> RULES = List.of(
             new Rule(Set.of(COORDINATOR, STORAGE), Backup.class),
-            new Rule(Set.of(STORAGE), BackupMessage.BackupAck.class),
+            new Rule(Set.of(STORAGE), BackupMessage.BackupAck.class, LookupMessage.LookupResponse.class),
+            new Rule(Set.of(COORDINATOR), LookupMessage.JobNotice.class),
+            new Rule(Set.of(READER, ADMIN), LookupMessage.class),
             new Rule(Set.of(STORAGE, WORKER), DirectiveRejection.class),
             new Rule(
                     Set.of(COORDINATOR),

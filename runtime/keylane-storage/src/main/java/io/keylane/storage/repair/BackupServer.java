@@ -11,6 +11,7 @@ import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.runtime.Throttle;
 import io.keylane.storage.scrub.PageDigest;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreException;
@@ -28,10 +29,10 @@ final class BackupServer {
 
     private final StorageContext context;
     private final JobReplica job;
-    private final RepairThrottle throttle;
-    private final RepairThrottle digestThrottle;
+    private final Throttle throttle;
+    private final Throttle digestThrottle;
 
-    BackupServer(StorageContext context, JobReplica job, RepairThrottle throttle, RepairThrottle digestThrottle) {
+    BackupServer(StorageContext context, JobReplica job, Throttle throttle, Throttle digestThrottle) {
         this.context = context;
         this.job = job;
         this.throttle = throttle;
@@ -47,7 +48,7 @@ final class BackupServer {
         context.computeResult(context.getCopyLoop(), () -> readSnapshot(snapshot, request), response -> {
             long delayNanos = throttle.getDelayNanos(context.getNanos());
             RunPage page = response.page();
-            throttle.recordBytes(page == null ? 0 : page.countBytes(), context.getNanos());
+            throttle.recordUsage(page == null ? 0 : page.countBytes(), context.getNanos());
             context.schedule(delayNanos, () -> context.sendMessage(tool, response));
         });
     }
@@ -70,7 +71,7 @@ final class BackupServer {
                             digest.checksumSum(),
                             digest.nextKey());
                     long delayNanos = digestThrottle.getDelayNanos(context.getNanos());
-                    digestThrottle.recordBytes(digest.byteCount(), context.getNanos());
+                    digestThrottle.recordUsage(digest.byteCount(), context.getNanos());
                     context.schedule(delayNanos, () -> context.sendMessage(tool, response));
                 });
     }

@@ -17,6 +17,7 @@ import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.SegmentStager;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.runtime.Throttle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,7 +48,7 @@ final class LogClient {
     private final SegmentStager stager;
     private final LogTrimmer trimmer;
     private final PeerReplicas peers;
-    private final RepairThrottle throttle;
+    private final Throttle throttle;
     private final LogPageBudget pageBudget;
     private final List<ShardRepair> repairs;
     private final OpenRequests<PageRequest> segmentRequests;
@@ -246,7 +247,7 @@ final class LogClient {
             }
         }
         context.getMetrics().repairedBytes.increment((double) byteCount);
-        throttle.recordBytes(chargedBytes, context.getNanos());
+        throttle.recordUsage(chargedBytes, context.getNanos());
         for (ShardRepair repair : requested) {
             repair.hasRemainingSegments = !response.isLast();
             if (Arrays.binarySearch(response.snapshotShards(), repair.shard.getIndex()) >= 0) {
@@ -277,7 +278,7 @@ final class LogClient {
                         .mapToLong(outbox -> outbox.bytes().length)
                         .sum();
                 context.getMetrics().repairedBytes.increment((double) byteCount);
-                throttle.recordBytes(request.isThrottled ? byteCount : 0, context.getNanos());
+                throttle.recordUsage(request.isThrottled ? byteCount : 0, context.getNanos());
             }
         }
         if (!ranges.isEmpty()) {

@@ -17,6 +17,7 @@ import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.OutboxPage;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.runtime.Throttle;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -37,10 +38,10 @@ final class LogServer {
 
     private final StorageContext context;
     private final JobReplica job;
-    private final RepairThrottle throttle;
+    private final Throttle throttle;
     private final int pageBytes;
 
-    LogServer(StorageContext context, JobReplica job, RepairThrottle throttle) {
+    LogServer(StorageContext context, JobReplica job, Throttle throttle) {
         this.context = context;
         this.job = job;
         this.throttle = throttle;
@@ -73,7 +74,7 @@ final class LogServer {
 
         context.computeResult(context.getLogReadLoop(), () -> readBatches(selections), batches -> {
             if (request.isThrottled()) {
-                throttle.recordBytes(
+                throttle.recordUsage(
                         batches.stream()
                                 .flatMap(batch -> batch.segments().stream())
                                 .mapToLong(segment -> (long) segment.entries().length + segment.outbox().length)
@@ -119,7 +120,7 @@ final class LogServer {
                 OutboxPage page = pages.get(index);
                 if (request.isThrottled()) {
                     page.getOutboxes()
-                            .forEach(outbox -> throttle.recordBytes(outbox.bytes().length, context.getNanos()));
+                            .forEach(outbox -> throttle.recordUsage(outbox.bytes().length, context.getNanos()));
                 }
                 if (!page.isCorrupt()) {
                     ranges.add(new OutboxRange(

@@ -13,6 +13,7 @@ import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.runtime.Throttle;
 import io.keylane.storage.scrub.SourceVerification;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,7 +53,7 @@ final class SnapshotClient {
     private final RandomGenerator random;
     private final PeerReplicas peers;
     private final LogClient logClient;
-    private final RepairThrottle throttle;
+    private final Throttle throttle;
     private final List<ShardRepair> repairs;
     private final OpenRequests<List<ShardRepair>> snapshotRequests;
     private final OpenRequests<SnapshotCopy> runRequests;
@@ -81,7 +82,7 @@ final class SnapshotClient {
             JobControl control,
             PeerReplicas peers,
             LogClient logClient,
-            RepairThrottle throttle,
+            Throttle throttle,
             List<ShardRepair> repairs) {
         this.context = context;
         this.job = job;
@@ -192,7 +193,7 @@ final class SnapshotClient {
                 response.pages().stream().mapToLong(RunPage::countBytes).sum();
         context.getMetrics().repairedBytes.increment((double) byteCount);
         if (response.purpose() == Purpose.REPAIR) {
-            throttle.recordBytes(byteCount, context.getNanos());
+            throttle.recordUsage(byteCount, context.getNanos());
         }
         if (response.pages().isEmpty()) {
             pausedPeers.add(peer);

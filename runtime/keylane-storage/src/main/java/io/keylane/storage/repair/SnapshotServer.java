@@ -15,6 +15,7 @@ import io.keylane.protocol.message.RunMessage.RunResponse;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.runtime.Throttle;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreException;
@@ -57,10 +58,10 @@ final class SnapshotServer {
 
     private final StorageContext context;
     private final JobReplica job;
-    private final RepairThrottle throttle;
+    private final Throttle throttle;
     private final Map<String, Session> sessionsByPeer = new TreeMap<>();
 
-    SnapshotServer(StorageContext context, JobReplica job, RepairThrottle throttle) {
+    SnapshotServer(StorageContext context, JobReplica job, Throttle throttle) {
         this.context = context;
         this.job = job;
         this.throttle = throttle;
@@ -165,7 +166,7 @@ final class SnapshotServer {
         sources.values().removeIf(source -> source.shard.getState() == ShardReplica.State.DAMAGED);
         context.computeResult(context.getCopyLoop(), () -> readPages(sources, request.queries()), pages -> {
             if (isThrottled) {
-                throttle.recordBytes(
+                throttle.recordUsage(
                         pages.stream().mapToLong(RunPage::countBytes).sum(), context.getNanos());
             }
             sendPages(peer, request, pages);

@@ -342,6 +342,7 @@ public final class JobReplica {
     /** The store holds the snapshot of {@link #beginImport} durably. */
     public void finishImport(ShardReplica shard) {
         shard.applied = shard.durable;
+        shard.isApplying = false;
         disputes.setMarked(shard.getIndex(), false);
         shard.state = State.LIVE;
         shard.isLoggingSuspended = false;

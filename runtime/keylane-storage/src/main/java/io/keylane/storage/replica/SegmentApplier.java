@@ -8,6 +8,7 @@ import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.log.SegmentLog;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.StoreException;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -225,6 +226,8 @@ public final class SegmentApplier {
             }
             entries = logged.entries();
         }
+        segment.shard().isApplying = true;
+        VarHandle.storeStoreFence();
         try {
             if (entries == null) {
                 context.getStore()
@@ -236,6 +239,7 @@ public final class SegmentApplier {
             } else {
                 context.getStore().applySegment(storeShard, segment.position(), entries);
             }
+            segment.shard().isApplying = false;
             epochSnapshots.openDueSnapshots(storeShard);
             return true;
         } catch (StoreException exception) {

@@ -60,6 +60,9 @@ public final class ShardReplica {
     /** Set for an import whose segments the disk cannot hold. */
     boolean isLoggingSuspended;
 
+    /** Set by the apply loop during a segment. It stays set after a failure, until the entries are replaced. */
+    volatile boolean isApplying;
+
     State state = State.LIVE;
     CheckpointId committed = CheckpointId.INITIAL;
     CheckpointId applied = CheckpointId.INITIAL;
@@ -114,6 +117,11 @@ public final class ShardReplica {
 
     public CheckpointId getCommitted() {
         return committed;
+    }
+
+    /** Returns whether the store may hold a part of a segment. Any thread may call this. */
+    public boolean isApplying() {
+        return isApplying;
     }
 
     public CheckpointId getApplied() {

@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class StorageMetrics {
     public final Counter readKeys;
     public final Counter refusedKeys;
+    public final Counter lookupKeys;
+    public final Counter refusedLookupKeys;
     public final Counter scannedPages;
     public final Counter stagedEntries;
     public final Counter stagedBytes;
@@ -28,6 +30,8 @@ public final class StorageMetrics {
     public StorageMetrics(MeterRegistry registry) {
         readKeys = registry.counter("keylane.storage.read.keys");
         refusedKeys = registry.counter("keylane.storage.refused.keys");
+        lookupKeys = registry.counter("keylane.storage.lookup.keys");
+        refusedLookupKeys = registry.counter("keylane.storage.lookup.refused.keys");
         scannedPages = registry.counter("keylane.storage.scanned.pages");
         stagedEntries = registry.counter("keylane.storage.staged.entries");
         stagedBytes = registry.counter("keylane.storage.staged.bytes");

@@ -17,6 +17,7 @@ public record StorageSettings(
         Reads reads,
         Repair repair,
         Scrub scrub,
+        Lookups lookups,
         boolean copiesRuns) {
     public static final StorageSettings DEFAULT = new StorageSettings(
             MILLISECONDS.toNanos(100),
@@ -26,6 +27,7 @@ public record StorageSettings(
             new Reads(MILLISECONDS.toNanos(2), MILLISECONDS.toNanos(50), 16, 64L << 20, 1 << 20),
             new Repair(MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(500), SECONDS.toNanos(1), 4 << 20, 128L << 20),
             new Scrub(SECONDS.toNanos(3600), 8L << 20),
+            new Lookups(200_000, 4),
             true);
 
     /**
@@ -68,32 +70,41 @@ public record StorageSettings(
      */
     public record Scrub(long intervalNanos, long bytesPerSecond) {}
 
+    /** @param readsPerSecond the quota of all lookups on this node */
+    public record Lookups(int readsPerSecond, int maxReaderCount) {}
+
+    public StorageSettings withLookups(Lookups newLookups) {
+        return new StorageSettings(
+                reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, scrub, newLookups, copiesRuns);
+    }
+
     public StorageSettings withScrub(Scrub newScrub) {
         return new StorageSettings(
-                reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, newScrub, copiesRuns);
+                reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, newScrub, lookups, copiesRuns);
     }
 
     public StorageSettings withLog(Log newLog) {
         return new StorageSettings(
-                reportIntervalNanos, diskRetryNanos, newLog, staging, reads, repair, scrub, copiesRuns);
+                reportIntervalNanos, diskRetryNanos, newLog, staging, reads, repair, scrub, lookups, copiesRuns);
     }
 
     public StorageSettings withStaging(Staging newStaging) {
         return new StorageSettings(
-                reportIntervalNanos, diskRetryNanos, log, newStaging, reads, repair, scrub, copiesRuns);
+                reportIntervalNanos, diskRetryNanos, log, newStaging, reads, repair, scrub, lookups, copiesRuns);
     }
 
     public StorageSettings withReads(Reads newReads) {
         return new StorageSettings(
-                reportIntervalNanos, diskRetryNanos, log, staging, newReads, repair, scrub, copiesRuns);
+                reportIntervalNanos, diskRetryNanos, log, staging, newReads, repair, scrub, lookups, copiesRuns);
     }
 
     public StorageSettings withRepair(Repair newRepair) {
         return new StorageSettings(
-                reportIntervalNanos, diskRetryNanos, log, staging, reads, newRepair, scrub, copiesRuns);
+                reportIntervalNanos, diskRetryNanos, log, staging, reads, newRepair, scrub, lookups, copiesRuns);
     }
 
     public StorageSettings withRunCopies(boolean isEnabled) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, scrub, isEnabled);
+        return new StorageSettings(
+                reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, scrub, lookups, isEnabled);
     }
 }

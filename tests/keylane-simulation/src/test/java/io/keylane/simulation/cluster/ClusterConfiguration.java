@@ -152,6 +152,7 @@ public record ClusterConfiguration(
                         pageBytes,
                         chooseOne(random, 100_000, LARGE_BYTES)),
                 new StorageSettings.Scrub(500 * MILLISECOND, 1 << 20),
+                StorageSettings.DEFAULT.lookups(),
                 true);
     }
 

@@ -27,17 +27,15 @@ public final class DashboardCommand implements Callable<Integer> {
     @Mixin
     ClusterTarget target;
 
-    @Option(names = "--port", paramLabel = "PORT", description = "Default: any free one.")
-    int port;
+    @Mixin
+    PortOption portOption;
 
     @Option(names = "--show-keys", description = "Shows hot and slow keys unmasked.")
     boolean showsKeys;
 
     @Override
     public Integer call() {
-        if (port < 0 || port > 65535) {
-            throw new StartupException("--port=%d must be between 0 and 65535".formatted(port));
-        }
+        int port = portOption.getPort();
         ClusterClient client = target.createClient().withRetryTimeout(Duration.ofSeconds(2));
         // The cluster's monitor token must not give access to keys, so this server has a token of its own.
         String token = ClusterAuthority.generateSecret().strip();

@@ -55,7 +55,8 @@ public final class InitCommand implements Callable<Integer> {
                 required = true,
                 split = ",",
                 paramLabel = "ROLE",
-                description = "What the machine may run: coordinator, storage, worker or admin (commands).")
+                description =
+                        "What the machine may run: coordinator, storage, worker, reader (a gateway) or admin (commands).")
         List<Role> roles = new ArrayList<>();
 
         @Option(

@@ -1,6 +1,7 @@
 package io.keylane.launcher.process;
 
 import io.keylane.admin.ClusterAccess;
+import io.keylane.gateway.GatewaySettings;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.ConfigurationFile;
@@ -23,6 +24,7 @@ public final class Settings {
         sections.put("Coordinators", Role.COORDINATOR.createNodeRole().getSettings());
         sections.put("Storage nodes", Role.STORAGE.createNodeRole().getSettings());
         sections.put("Workers", Role.WORKER.createNodeRole().getSettings());
+        sections.put("Gateways", GatewaySettings.ALL);
         sections.put("Commands", List.of(ClusterAccess.ADMIN_ENDPOINTS));
         return sections;
     }

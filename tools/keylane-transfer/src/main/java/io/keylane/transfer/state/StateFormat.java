@@ -34,12 +34,7 @@ public record StateFormat(
 
     /** Returns the format of each state id. The job may be any version that can read the stored state. */
     public static List<StateFormat> listFormats(JobGraph graph, StateCatalog stored) {
-        List<StateSchema> declared = StateSchema.describeGraph(graph);
-        String conflict = stored.findConflict(declared);
-        if (conflict != null) {
-            throw new StartupException("The job cannot read the stored state: " + conflict);
-        }
-        StateCatalog catalog = stored.withSchemas(declared);
+        StateCatalog catalog = extendCatalog(stored, StateSchema.describeGraph(graph));
         return IntStream.range(0, catalog.schemas().size())
                 .mapToObj(stateId -> createFormat(graph, catalog, stateId))
                 .toList();
@@ -66,6 +61,26 @@ public record StateFormat(
                 .mapToObj(stateId -> createFormat(graph, catalog, stateId).key())
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Returns the format of one state, whatever the job does with the others. Refuses a job that cannot show all its fields. */
+    public static StateFormat getCompleteFormat(JobGraph graph, StateCatalog stored, int stateId) {
+        StateSchema schema = stored.schemas().get(stateId);
+        List<StateSchema> declared = StateSchema.describeGraph(graph).stream()
+                .filter(candidate -> candidate.operator().equals(schema.operator())
+                        && (candidate.state().isEmpty() || candidate.state().equals(schema.state())))
+                .toList();
+        StateFormat format = createFormat(graph, extendCatalog(stored, declared), stateId);
+        format.requireAllFields(schema);
+        return format;
+    }
+
+    private static StateCatalog extendCatalog(StateCatalog stored, List<StateSchema> declared) {
+        String conflict = stored.findConflict(declared);
+        if (conflict != null) {
+            throw new StartupException("The job cannot read the stored state: " + conflict);
+        }
+        return stored.withSchemas(declared);
     }
 
     String getName() {
@@ -100,18 +115,20 @@ public record StateFormat(
     /** Refuses a version of the job that would omit a state or field of the version that completed the checkpoint. */
     static void requireAllFields(List<StateFormat> formats, StateCatalog stored) {
         for (int stateId = 0; stateId < stored.schemas().size(); stateId++) {
-            StateSchema schema = stored.schemas().get(stateId);
-            StateFormat format = formats.get(stateId);
-            String field = FormatEvolution.findMissingField(schema.valueFormat(), format.schema.valueFormat());
-            boolean isStateMissing = !format.isDeclared && !schema.isRemoved() && schema.hasFullHistory();
-            if (isStateMissing || field != null) {
-                throw new StartupException(
-                        ("The job's classes lack %s'%s', which the checkpoint has. Pass the version that last ran as"
-                                        + " --class-path")
-                                .formatted(
-                                        isStateMissing ? "" : "field='%s' of ".formatted(field),
-                                        schema.state().isEmpty() ? schema.operator() : format.getName()));
-            }
+            formats.get(stateId).requireAllFields(stored.schemas().get(stateId));
+        }
+    }
+
+    private void requireAllFields(StateSchema stored) {
+        String field = FormatEvolution.findMissingField(stored.valueFormat(), schema.valueFormat());
+        boolean isStateMissing = !isDeclared && !stored.isRemoved() && stored.hasFullHistory();
+        if (isStateMissing || field != null) {
+            throw new StartupException(
+                    ("The job's classes lack %s'%s', which the checkpoint has. Pass the version that last ran as"
+                                    + " --class-path")
+                            .formatted(
+                                    isStateMissing ? "" : "field='%s' of ".formatted(field),
+                                    stored.state().isEmpty() ? stored.operator() : getName()));
         }
     }
 

@@ -166,7 +166,7 @@ public final class ValueJson<T> {
         return serializer;
     }
 
-    void writeField(JsonGenerator generator, String name, byte[] bytes) throws IOException {
+    public void writeField(JsonGenerator generator, String name, byte[] bytes) throws IOException {
         generator.writeFieldName(name);
         if (mapping != null) {
             // A line break in JSON is white space, and would split the entry's line.
@@ -275,9 +275,13 @@ public final class ValueJson<T> {
         }
     }
 
+    public boolean isString() {
+        return serializer.getFormat().equals(Serializers.STRING.getFormat());
+    }
+
     /** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON. */
     public byte[] serializeArgument(String text) {
-        if (serializer.getFormat().equals(Serializers.STRING.getFormat())) {
+        if (isString()) {
             return Serializers.STRING.toBytes(text);
         }
         byte[] json = text.getBytes(UTF_8);

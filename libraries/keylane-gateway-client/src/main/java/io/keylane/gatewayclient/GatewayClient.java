@@ -1,0 +1,105 @@
+package io.keylane.gatewayclient;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Looks up committed state through a gateway. It reuses connections, and does not retry. Thread-safe. */
+public final class GatewayClient {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+    private static final String JSON_TYPE = "application/json";
+
+    /** Names the fields of keys as an export does, and keeps all digits of numbers. */
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
+
+    private final HttpClient httpClient;
+    private final URI lookupUri;
+    private final String authorization;
+    private final Duration timeout;
+
+    /** {@code url} is the one that the gateway prints, and {@code token} the content of a reader's token file. */
+    public GatewayClient(URI url, String token) {
+        this(url, token, HttpClient.newHttpClient(), DEFAULT_TIMEOUT);
+    }
+
+    /** For HTTPS, the SSL context of {@code httpClient} must trust the cluster's {@code ca.crt}. */
+    public GatewayClient(URI url, String token, HttpClient httpClient, Duration timeout) {
+        this.httpClient = httpClient;
+        this.lookupUri = URI.create(url.toString().replaceFirst("/$", "") + "/v1/lookup");
+        this.authorization = "Bearer " + token.strip();
+        this.timeout = timeout;
+    }
+
+    /**
+     * Returns one result per key, in their order.
+     *
+     * @throws GatewayException if the gateway answers with an error
+     */
+    public List<KeyValues> lookUpKeys(LookupQuery query) throws IOException, InterruptedException {
+        return parseResponse(httpClient.send(createRequest(query), HttpResponse.BodyHandlers.ofByteArray()));
+    }
+
+    /** Like {@link #lookUpKeys}, without blocking. */
+    public CompletableFuture<List<KeyValues>> lookUpKeysAsync(LookupQuery query) {
+        return httpClient
+                .sendAsync(createRequest(query), HttpResponse.BodyHandlers.ofByteArray())
+                .thenApply(response -> {
+                    try {
+                        return parseResponse(response);
+                    } catch (IOException exception) {
+                        throw new CompletionException(exception);
+                    }
+                });
+    }
+
+    private HttpRequest createRequest(LookupQuery query) {
+        try {
+            return HttpRequest.newBuilder(lookupUri)
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .timeout(timeout)
+                    .header("Authorization", authorization)
+                    .header("Content-Type", JSON_TYPE)
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(MAPPER.writeValueAsBytes(query.getFields())))
+                    .build();
+        } catch (JsonProcessingException exception) {
+            throw new IllegalArgumentException("A key of the query cannot be written as JSON", exception);
+        }
+    }
+
+    private static List<KeyValues> parseResponse(HttpResponse<byte[]> response) throws IOException {
+        boolean isJson =
+                response.headers().firstValue("Content-Type").orElse("").startsWith(JSON_TYPE);
+        JsonNode body = isJson ? MAPPER.readTree(response.body()) : MAPPER.missingNode();
+        if (response.statusCode() != 200 || !body.has("results")) {
+            throw new GatewayException(
+                    response.statusCode(),
+                    body.path("code").asText("unknown"),
+                    body.path("error").asText("the response is not from a gateway"));
+        }
+        List<KeyValues> results = new ArrayList<>();
+        for (JsonNode result : body.path("results")) {
+            results.add(new KeyValues(
+                    result.path("key"),
+                    body.path("job_instance_id").asText(),
+                    result.path("checkpoint").asText(),
+                    result.path("values")));
+        }
+        return results;
+    }
+}

@@ -1,0 +1,104 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.RecoveryPoint;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.ShardCommits;
+import io.keylane.protocol.message.LookupMessage.JobLayout;
+import io.keylane.protocol.message.LookupMessage.JobNotice;
+import io.keylane.protocol.message.LookupMessage.LayoutVersion;
+import io.keylane.protocol.message.LookupMessage.Subscription;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** Tells readers of state about each committed change of their job. Thread ownership: the main loop. */
+final class LookupSubscribers {
+    private static final Duration SUBSCRIPTION_TIMEOUT = Duration.ofSeconds(1);
+
+    private record Subscriber(Subscription subscription, long renewalNanos) {}
+
+    private final LeaderContext context;
+    private final BooleanSupplier isRestoringJobs;
+    private final Map<String, Subscriber> subscribers = new TreeMap<>();
+
+    LookupSubscribers(LeaderContext context, BooleanSupplier isRestoringJobs) {
+        this.context = context;
+        this.isRestoringJobs = isRestoringJobs;
+    }
+
+    void handleSubscription(String senderName, Subscription subscription) {
+        subscribers.put(senderName, new Subscriber(subscription, context.clock.getNanos()));
+        JobRecord job = context.state.findJob(subscription.jobName());
+        if (job != null) {
+            sendNotice(senderName, subscription, job, encodeExpiryWatermarks(job));
+        } else if (!isRestoringJobs.getAsBoolean()) {
+            var version = new LayoutVersion(context.state.getIdentity().historyId(), 0, 0, 0);
+            context.sendMessage(
+                    senderName,
+                    new JobNotice(
+                            context.getDirectiveTerm(),
+                            0,
+                            version,
+                            null,
+                            ShardCommits.createEven(CheckpointId.INITIAL),
+                            Map.of()));
+        }
+    }
+
+    /** Precedes the directives of a commit, so that a reader can use each checkpoint that a failing leader has revealed. */
+    void announceUpdate(String jobName) {
+        subscribers
+                .values()
+                .removeIf(subscriber -> context.clock.hasElapsed(subscriber.renewalNanos, SUBSCRIPTION_TIMEOUT));
+        JobRecord job = context.state.findJob(jobName);
+        Map<String, byte[]> watermarks = null;
+        for (var entry : subscribers.entrySet()) {
+            Subscription subscription = entry.getValue().subscription;
+            if (job != null && subscription.jobName().equals(jobName)) {
+                watermarks = watermarks == null ? encodeExpiryWatermarks(job) : watermarks;
+                sendNotice(entry.getKey(), subscription, job, watermarks);
+            }
+        }
+    }
+
+    private void sendNotice(String nodeName, Subscription subscription, JobRecord job, Map<String, byte[]> watermarks) {
+        var version = new LayoutVersion(
+                context.state.getIdentity().historyId(),
+                job.jobId(),
+                job.placement().version(),
+                job.getCompleted().attempt());
+        JobLayout layout = version.equals(subscription.knownVersion())
+                ? null
+                : new JobLayout(job.instanceId(), job.storedCatalog(), job.placement());
+        ShardCommits commits = ShardCommits.createEven(job.getCompleted());
+        context.sendMessage(
+                nodeName,
+                new JobNotice(context.getDirectiveTerm(), job.revision(), version, layout, commits, watermarks));
+    }
+
+    private static Map<String, byte[]> encodeExpiryWatermarks(JobRecord job) {
+        Map<String, byte[]> watermarksByOperator = new TreeMap<>();
+        for (String operator : job.storedCatalog().listDeclaredOperators()) {
+            watermarksByOperator.put(operator, encodeExpiryWatermarks(job.recoveryPoint(), operator));
+        }
+        return watermarksByOperator;
+    }
+
+    private static byte[] encodeExpiryWatermarks(RecoveryPoint point, String operator) {
+        EventTimeState eventTime = point.getEventTime();
+        long[] keyGroupWatermarks = point.keyGroupWatermarks();
+        ByteWriter differences = new ByteWriter(keyGroupWatermarks.length);
+        long previousWatermark = 0;
+        for (int shard = 0; shard < keyGroupWatermarks.length; shard++) {
+            long watermark = eventTime.getExpiryWatermark(operator, shard, keyGroupWatermarks);
+            differences.writeSignedVarLong(watermark - previousWatermark);
+            previousWatermark = watermark;
+        }
+        return differences.toByteArray();
+    }
+}

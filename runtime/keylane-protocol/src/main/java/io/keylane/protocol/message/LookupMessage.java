@@ -1,0 +1,102 @@
+package io.keylane.protocol.message;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.ShardCommits;
+import io.keylane.protocol.StateCatalog;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads of committed state that need no attempt. A reader follows a job's commits at the leading coordinator, and reads keys
+ * from the storage nodes. Nothing that it sends changes a node's data, or counts as a commit notice.
+ */
+public sealed interface LookupMessage extends Message {
+    /** Two equal versions have the same {@link JobLayout}. {@code attempt} is that of the last completed checkpoint. */
+    record LayoutVersion(long historyId, int jobId, int placementVersion, int attempt) {
+        public boolean hasSameJob(LayoutVersion other) {
+            return historyId == other.historyId && jobId == other.jobId;
+        }
+    }
+
+    /** {@code catalog} is that of the last completed checkpoint. */
+    record JobLayout(String jobInstanceId, StateCatalog catalog, Placement placement) {}
+
+    /** Sent periodically to all coordinators. The leader answers with a {@link JobNotice}, and sends one with each change. */
+    record Subscription(String jobName, @Nullable LayoutVersion knownVersion) implements LookupMessage {
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.CONTROL;
+        }
+    }
+
+    /**
+     * The committed state of a job.
+     *
+     * @param version has job id 0 if no job has the name
+     * @param layout null if the subscriber has it, or no job has the name
+     * @param expiryWatermarks for each declared operator, the watermark of each shard as a signed variable-width
+     *     difference from that of the previous shard
+     */
+    record JobNotice(
+            long term,
+            long revision,
+            LayoutVersion version,
+            @Nullable JobLayout layout,
+            ShardCommits commits,
+            Map<String, byte[]> expiryWatermarks)
+            implements LookupMessage {
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.CONTROL;
+        }
+    }
+
+    /** The states to read. Each collection yields up to {@code pageSize} entries, from the map key {@code pageStart} on. */
+    record StateSelection(int[] valueStateIds, int[] collectionStateIds, int pageSize, byte[] pageStart) {}
+
+    /** Reads all selected states of one key at one checkpoint, which is {@code floor} or a later one. */
+    record KeyQuery(long queryId, int shard, CheckpointId floor, byte[] key, StateSelection selection) {}
+
+    record LookupRequest(long historyId, int jobId, List<KeyQuery> queries) implements LookupMessage {
+        /** Bounds the work of a reader thread between two responses. */
+        public static final int MAX_QUERY_COUNT = 64;
+
+        public LookupResponse createRefusal(KeyStatus status) {
+            return new LookupResponse(queries.stream()
+                    .map(query -> KeyResult.createRefusal(query, status))
+                    .toList());
+        }
+    }
+
+    enum KeyStatus {
+        OK,
+        /** This replica cannot answer now; another one may. */
+        UNAVAILABLE,
+        QUOTA_EXCEEDED,
+        /** A value has 1 MiB or more. */
+        TOO_LARGE
+    }
+
+    /** Entries in the format of {@code Entries}, expired ones included. It has at least one unless {@code isLast}. */
+    record EntryPage(byte[] entries, boolean isLast) {}
+
+    /** If the status is OK, it has one cell per selected value state and one page per selected collection. */
+    record KeyResult(long queryId, KeyStatus status, CheckpointId checkpoint, byte[] cells, List<EntryPage> pages) {
+        public static KeyResult createRefusal(KeyQuery query, KeyStatus status) {
+            return new KeyResult(query.queryId(), status, CheckpointId.INITIAL, new byte[0], List.of());
+        }
+
+        public long countBytes() {
+            long byteCount = cells.length;
+            for (EntryPage page : pages) {
+                byteCount += page.entries().length;
+            }
+            return byteCount;
+        }
+    }
+
+    /** Answers queries of any earlier requests, in any order. */
+    record LookupResponse(List<KeyResult> results) implements LookupMessage {}
+}

@@ -1,0 +1,146 @@
+package io.keylane.stateclient.lookup;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.LookupMessage.JobLayout;
+import io.keylane.protocol.message.LookupMessage.JobNotice;
+import io.keylane.protocol.message.LookupMessage.LayoutVersion;
+import io.keylane.protocol.message.LookupMessage.Subscription;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.Transport;
+import io.keylane.stateclient.lookup.LookupException.Reason;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subscribes to a job at the coordinators, and keeps its recent views. Without a leader no checkpoint completes, so the last
+ * view stays usable.
+ *
+ * <p>Thread ownership: the main loop, except {@link #getLatestView} and {@link #getNoticeAgeNanos}.
+ */
+final class JobFollower {
+    private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private record SupersededView(JobView view, long supersededNanos) {}
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final List<NodeEndpoint> coordinators;
+    private final String jobName;
+    private final long maxStalenessNanos;
+
+    /** Newest first. All are of the job of {@code latestView}. */
+    private final ArrayDeque<SupersededView> earlierViews = new ArrayDeque<>();
+
+    private volatile @Nullable JobView latestView;
+    private volatile @Nullable JobNotice latestNotice;
+    private volatile long noticeNanos;
+
+    JobFollower(Environment environment, List<NodeEndpoint> coordinators, String jobName, Duration maxStaleness) {
+        this.loop = environment.getMainLoop();
+        this.transport = environment.getTransport();
+        this.coordinators = coordinators;
+        this.jobName = jobName;
+        this.maxStalenessNanos = maxStaleness.toNanos();
+        this.noticeNanos = loop.getNanos();
+        coordinators.forEach(transport::registerEndpoint);
+    }
+
+    void renewSubscription() {
+        JobView view = latestView;
+        var subscription = new Subscription(jobName, view == null ? null : view.getVersion());
+        coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), subscription));
+        discardStaleViews();
+        loop.schedule(RENEWAL_INTERVAL_NANOS, this::renewSubscription);
+    }
+
+    void handleNotice(JobNotice notice) {
+        JobView previous = latestView;
+        if (isOutdated(notice, previous)) {
+            return;
+        }
+        JobLayout layout = previous != null && previous.getVersion().equals(notice.version())
+                ? previous.getLayout()
+                : notice.layout();
+        if (layout == null && notice.version().jobId() != 0) {
+            return;
+        }
+        noticeNanos = loop.getNanos();
+        if (previous == null || !previous.getVersion().hasSameJob(notice.version())) {
+            earlierViews.clear();
+        } else if (previous.getRevision() != notice.revision()) {
+            earlierViews.addFirst(new SupersededView(previous, noticeNanos));
+        }
+        if (notice.layout() != null) {
+            notice.layout().placement().nodes().forEach(transport::registerEndpoint);
+        }
+        latestView = layout == null ? null : new JobView(notice, layout);
+        latestNotice = notice;
+    }
+
+    /** A former leader may still send notices. Revisions order those of one job, and terms those of different jobs. */
+    private boolean isOutdated(JobNotice notice, @Nullable JobView view) {
+        if (view != null && view.getVersion().hasSameJob(notice.version()) && notice.revision() != view.getRevision()) {
+            return notice.revision() < view.getRevision();
+        }
+        JobNotice latest = latestNotice;
+        return latest != null
+                && latest.version().historyId() == notice.version().historyId()
+                && notice.term() < latest.term();
+    }
+
+    JobView getLatestView() {
+        boolean hasNotice = latestNotice != null;
+        JobView view = latestView;
+        if (view != null) {
+            return view;
+        }
+        throw hasNotice
+                ? new LookupException(Reason.UNAVAILABLE, "The cluster has no job '%s'".formatted(jobName))
+                : new LookupException(
+                        Reason.UNAVAILABLE, "No leading coordinator has described job '%s' yet".formatted(jobName));
+    }
+
+    /** Returns the latest view, unless the job of {@code version} has been deleted or replaced. */
+    @Nullable
+    JobView findLatestView(LayoutVersion version) {
+        JobView view = latestView;
+        return view != null && view.getVersion().hasSameJob(version) ? view : null;
+    }
+
+    long getNoticeAgeNanos() {
+        return loop.getNanos() - noticeNanos;
+    }
+
+    /** Returns the oldest view whose checkpoints a replica may still answer from. */
+    JobView getOldestView() {
+        discardStaleViews();
+        return earlierViews.isEmpty() ? getLatestView() : earlierViews.getLast().view;
+    }
+
+    /** Returns the newest view in which {@code shard} is at {@code checkpoint}. */
+    @Nullable
+    JobView findView(int shard, CheckpointId checkpoint) {
+        JobView latest = getLatestView();
+        if (latest.getCommit(shard).equals(checkpoint)) {
+            return latest;
+        }
+        for (SupersededView earlier : earlierViews) {
+            if (earlier.view.getCommit(shard).equals(checkpoint)) {
+                return earlier.view;
+            }
+        }
+        return null;
+    }
+
+    private void discardStaleViews() {
+        while (!earlierViews.isEmpty()
+                && loop.getNanos() - earlierViews.getLast().supersededNanos >= maxStalenessNanos) {
+            earlierViews.removeLast();
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.keylane.stateclient.lookup;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.message.LookupMessage.EntryPage;
+import io.keylane.protocol.message.LookupMessage.KeyResult;
+import io.keylane.protocol.message.LookupMessage.StateSelection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The selected states of one key at one completed checkpoint, which {@code view} describes. Omits expired entries. */
+public record KeyState(JobView view, int shard, StateSelection selection, KeyResult result) {
+    /** {@code mapKey} is the position of a list's element. */
+    public record Element(byte[] mapKey, byte[] value) {}
+
+    /** {@code nextPageStart} is null on the last page. An earlier page is short or empty if it covers expired entries. */
+    public record ElementPage(List<Element> elements, byte @Nullable [] nextPageStart) {}
+
+    public CheckpointId getCheckpoint() {
+        return result.checkpoint();
+    }
+
+    /** Returns the value of the state at {@code index} of the selection's value states. */
+    public byte @Nullable [] findValue(int index) {
+        ByteReader cells = new ByteReader(result.cells());
+        EntryCursor cursor = new EntryCursor();
+        for (int count = 0; count <= index; count++) {
+            cursor.readCell(cells);
+        }
+        return cursor.isLive(getExpiryWatermark(selection.valueStateIds()[index]))
+                ? Arrays.copyOfRange(result.cells(), cursor.getValueOffset(), cells.getPosition())
+                : null;
+    }
+
+    /** Returns the page of the state at {@code index} of the selection's collections. */
+    public ElementPage getPage(int index) {
+        long watermark = getExpiryWatermark(selection.collectionStateIds()[index]);
+        EntryPage page = result.pages().get(index);
+        List<Element> elements = new ArrayList<>();
+        EntryCursor cursor = new EntryCursor();
+        byte[] mapKey = {};
+        for (ByteReader entries = new ByteReader(page.entries()); entries.getRemainingBytes() > 0; ) {
+            cursor.readEntry(entries);
+            ByteReader key = new ByteReader(page.entries(), cursor.getKeyOffset(), cursor.getKeyLength());
+            StorageKeys.skipStatePrefix(key);
+            mapKey = key.readBytes(key.getRemainingBytes());
+            if (cursor.isLive(watermark)) {
+                elements.add(new Element(
+                        mapKey, Arrays.copyOfRange(page.entries(), cursor.getValueOffset(), entries.getPosition())));
+            }
+        }
+        return new ElementPage(elements, page.isLast() ? null : Arrays.copyOf(mapKey, mapKey.length + 1));
+    }
+
+    private long getExpiryWatermark(int stateId) {
+        return view.getExpiryWatermark(
+                view.getLayout().catalog().schemas().get(stateId).operator(), shard);
+    }
+}

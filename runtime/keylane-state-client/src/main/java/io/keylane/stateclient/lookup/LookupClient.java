@@ -1,0 +1,307 @@
+package io.keylane.stateclient.lookup;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.LookupMessage.JobNotice;
+import io.keylane.protocol.message.LookupMessage.KeyQuery;
+import io.keylane.protocol.message.LookupMessage.KeyResult;
+import io.keylane.protocol.message.LookupMessage.KeyStatus;
+import io.keylane.protocol.message.LookupMessage.LookupResponse;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.stateclient.ClientSettings;
+import io.keylane.stateclient.HedgeBudget;
+import io.keylane.stateclient.HedgePolicy;
+import io.keylane.stateclient.lookup.LookupException.Reason;
+import io.keylane.stateclient.lookup.PendingLookup.PendingKey;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Reads a job's committed state by key, without an attempt or a pin. Each key goes to its shard's first replica, which has the
+ * shard's filters in memory, and to the next one if that refuses or is slow.
+ *
+ * <p>Invariant: a result is accepted only at a checkpoint that a leader has announced as the shard's commit. That notice has the
+ * formats and expiry watermarks of exactly this checkpoint.
+ *
+ * <p>Thread ownership: the main loop, on which results also complete. Any thread may call the methods that do not handle messages.
+ */
+public final class LookupClient implements MessageHandler {
+    public static final int MAX_KEY_COUNT = 1000;
+
+    private static final int MAX_PENDING_KEY_COUNT = 65_536;
+    private static final long MAX_RESULT_BYTES = 16 << 20;
+    private static final long MAX_PENDING_BYTES = 128 << 20;
+
+    /** The shortest hedge delay exceeds the default {@code node.poll-interval}. */
+    private static final ClientSettings RETRY_SETTINGS = new ClientSettings(
+            MAX_PENDING_KEY_COUNT,
+            true,
+            TimeUnit.MILLISECONDS.toNanos(3),
+            ClientSettings.DEFAULT.retryTimeoutNanos(),
+            TimeUnit.MILLISECONDS.toNanos(50),
+            ClientSettings.DEFAULT.probeIntervalNanos(),
+            ClientSettings.DEFAULT.maxRequestBytes());
+
+    private final EventLoop loop;
+    private final Duration timeout;
+    private final JobFollower follower;
+    private final QueryBatcher batcher;
+    private final HedgePolicy hedgePolicy = new HedgePolicy(RETRY_SETTINGS);
+    private final HedgeBudget hedgeBudget;
+    private final Map<Long, PendingLookup> pendingLookups = new HashMap<>();
+    private final Set<PendingLookup> lookupsAwaitingNotice = new LinkedHashSet<>();
+    private final AtomicLong repeatedKeyCount = new AtomicLong();
+    private final AtomicLong lookupCount = new AtomicLong();
+    private int pendingKeyCount;
+    private long pendingBytes;
+
+    private LookupClient(Environment environment, JobFollower follower, Duration timeout) {
+        this.loop = environment.getMainLoop();
+        this.timeout = timeout;
+        this.follower = follower;
+        this.batcher = new QueryBatcher(environment);
+        this.hedgeBudget = new HedgeBudget(RETRY_SETTINGS, loop.getNanos());
+    }
+
+    /**
+     * Starts a client that receives all messages of {@code environment}.
+     *
+     * @param maxStaleness how long a checkpoint may be read after the notice of a later one
+     */
+    public static LookupClient startClient(
+            Environment environment,
+            List<NodeEndpoint> coordinators,
+            String jobName,
+            Duration timeout,
+            Duration maxStaleness) {
+        var follower = new JobFollower(environment, coordinators, jobName, maxStaleness);
+        var client = new LookupClient(environment, follower, timeout);
+        environment.getTransport().setHandler(client);
+        environment.getMainLoop().execute(follower::renewSubscription);
+        return client;
+    }
+
+    /** Throws {@link LookupException} if the job is unknown. */
+    public JobView getLatestView() {
+        return follower.getLatestView();
+    }
+
+    /** Returns the time since a leading coordinator last described the job. */
+    public long getNoticeAgeNanos() {
+        return follower.getNoticeAgeNanos();
+    }
+
+    /** Returns the number of hedges and retries. */
+    public long getRepeatedKeyCount() {
+        return repeatedKeyCount.get();
+    }
+
+    /** Returns the states in the order of the keys, or fails with a {@link LookupException} within the timeout. */
+    public CompletableFuture<List<KeyState>> readKeys(Lookup lookup) {
+        if (lookup.keys().size() > MAX_KEY_COUNT) {
+            throw new IllegalArgumentException(
+                    "keyCount=%d must not exceed %d".formatted(lookup.keys().size(), MAX_KEY_COUNT));
+        } else if (lookup.keys().isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        var pending = new PendingLookup(lookupCount.getAndIncrement(), lookup, loop.getNanos());
+        loop.execute(() -> startLookup(pending));
+        return pending.future;
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        if (message instanceof LookupResponse response) {
+            long nowNanos = loop.getNanos();
+            response.results().forEach(result -> handleResult(senderName, result, nowNanos));
+        } else if (message instanceof JobNotice notice) {
+            follower.handleNotice(notice);
+            List<PendingLookup> waitingLookups = List.copyOf(lookupsAwaitingNotice);
+            lookupsAwaitingNotice.clear();
+            for (PendingLookup pending : waitingLookups) {
+                for (PendingKey key : pending.keys) {
+                    if (key.state == null && key.earlyResult != null && verifyJob(pending)) {
+                        tryAcceptResult(pending, key, key.earlyResult);
+                    }
+                }
+            }
+        }
+    }
+
+    private void startLookup(PendingLookup pending) {
+        pendingLookups.put(pending.number, pending);
+        pendingKeyCount += pending.keys.size();
+        if (pendingKeyCount > MAX_PENDING_KEY_COUNT) {
+            failLookup(pending, Reason.OVERLOADED, "More than %d keys are being read".formatted(MAX_PENDING_KEY_COUNT));
+        } else if (verifyJob(pending)) {
+            for (int index = 0; index < pending.keys.size(); index++) {
+                hedgeBudget.recordRequest();
+                sendQuery(pending, index);
+            }
+            scheduleTimer(pending);
+        }
+    }
+
+    /** Returns whether the lookup continues. It fails if its job no longer has the name. */
+    private boolean verifyJob(PendingLookup pending) {
+        if (follower.findLatestView(pending.lookup.view().getVersion()) == null) {
+            failLookup(pending, Reason.JOB_REPLACED, "The job was deleted or replaced during the lookup");
+        }
+        return !pending.isEnded;
+    }
+
+    /** Returns the query id: the numbers of the lookup and the key, and a lowest bit that marks a repetition. */
+    private long sendQuery(PendingLookup pending, int keyIndex) {
+        PendingKey key = pending.keys.get(keyIndex);
+        long queryId = (pending.number * MAX_KEY_COUNT + keyIndex) * 2;
+        if (key.transmissionCount++ > 0) {
+            queryId++;
+            repeatedKeyCount.incrementAndGet();
+        }
+        CheckpointId oldestCommit = follower.getOldestView().getCommit(key.shard);
+        CheckpointId floor =
+                oldestCommit.isAfter(pending.lookup.minCheckpoint()) ? oldestCommit : pending.lookup.minCheckpoint();
+        var query = new KeyQuery(queryId, key.shard, floor, key.key, pending.lookup.selection());
+        key.nextReplicaIndex = batcher.addQuery(follower.getLatestView(), query, key.nextReplicaIndex) + 1;
+        return queryId;
+    }
+
+    private void handleResult(String nodeName, KeyResult result, long nowNanos) {
+        hedgePolicy.recordResponse(result.queryId(), nowNanos);
+        boolean isRepetition = result.queryId() % 2 != 0;
+        int keyIndex = (int) (result.queryId() / 2 % MAX_KEY_COUNT);
+        PendingLookup pending = pendingLookups.get(result.queryId() / 2 / MAX_KEY_COUNT);
+        if (pending == null || pending.keys.get(keyIndex).state != null || !verifyJob(pending)) {
+            return;
+        }
+        PendingKey key = pending.keys.get(keyIndex);
+        key.responseCount++;
+        if (result.status() == KeyStatus.OK && key.responseCount == 1) {
+            hedgePolicy.recordLatency(nowNanos - pending.startNanos);
+            if (isRepetition) {
+                hedgeBudget.refundHedge();
+            }
+        }
+        if (result.status() == KeyStatus.OK) {
+            tryAcceptResult(pending, key, result);
+        } else if (result.status() == KeyStatus.TOO_LARGE) {
+            failLookup(
+                    pending,
+                    Reason.TOO_LARGE,
+                    "keys[%d] has a value of 1 MiB or more; read it with keylane state get".formatted(keyIndex));
+        } else if (result.status() == KeyStatus.QUOTA_EXCEEDED && !isRepetition) {
+            // Another replica would spend more on the key, and take that memory from the job.
+            failLookup(
+                    pending, Reason.OVERLOADED, "Lookups exceed storage.lookup-rate on node '%s'".formatted(nodeName));
+        } else if (key.transmissionCount < Placement.REPLICA_COUNT) {
+            sendQuery(pending, keyIndex);
+        }
+    }
+
+    private void tryAcceptResult(PendingLookup pending, PendingKey key, KeyResult result) {
+        JobView view = follower.findView(key.shard, result.checkpoint());
+        boolean isEarly = view == null
+                && result.checkpoint().isAfter(follower.getLatestView().getCommit(key.shard));
+        long addedBytes = (view != null || isEarly ? result.countBytes() : 0)
+                - (key.earlyResult == null ? 0 : key.earlyResult.countBytes());
+        pending.resultBytes += addedBytes;
+        pendingBytes += addedBytes;
+        key.earlyResult = isEarly ? result : null;
+        if (pending.resultBytes > MAX_RESULT_BYTES) {
+            failLookup(
+                    pending,
+                    Reason.TOO_LARGE,
+                    "The results exceed %d MiB; request fewer keys, states or entries"
+                            .formatted(MAX_RESULT_BYTES >> 20));
+        } else if (pendingBytes > MAX_PENDING_BYTES) {
+            failLookup(
+                    pending, Reason.OVERLOADED, "More than %d MiB are being read".formatted(MAX_PENDING_BYTES >> 20));
+        } else if (isEarly) {
+            lookupsAwaitingNotice.add(pending);
+        } else if (view != null) {
+            key.state = new KeyState(view, key.shard, pending.lookup.selection(), result);
+            if (++pending.finishedKeyCount == pending.keys.size()) {
+                endLookup(pending);
+                pending.future.complete(pending.keys.stream()
+                        .map(finished -> Objects.requireNonNull(finished.state))
+                        .toList());
+            }
+        }
+    }
+
+    private void scheduleTimer(PendingLookup pending) {
+        long remainingNanos = pending.startNanos + timeout.toNanos() - loop.getNanos();
+        long delayNanos = hedgePolicy.getTimeoutNanos(Math.min(pending.timeoutCount, Byte.SIZE));
+        pending.timer = loop.schedule(Math.max(0, Math.min(delayNanos, remainingNanos)), () -> handleTimer(pending));
+    }
+
+    private void handleTimer(PendingLookup pending) {
+        long nowNanos = loop.getNanos();
+        long ageNanos = nowNanos - pending.startNanos;
+        for (int index = 0; index < pending.keys.size() && verifyJob(pending); index++) {
+            PendingKey key = pending.keys.get(index);
+            if (key.state == null && ageNanos >= timeout.toNanos()) {
+                failLookup(
+                        pending,
+                        Reason.UNAVAILABLE,
+                        "keys[%d] was not read within %d ms: %s"
+                                .formatted(index, timeout.toMillis(), describeDelay(pending, key)));
+            } else if (key.state == null && key.earlyResult == null && admitRepetition(pending, key, nowNanos)) {
+                hedgePolicy.recordRepetition(sendQuery(pending, index), nowNanos);
+            }
+        }
+        if (!pending.isEnded) {
+            pending.timeoutCount++;
+            scheduleTimer(pending);
+        }
+    }
+
+    /** A key whose queries have all been answered adds no load, and needs no budget. */
+    private boolean admitRepetition(PendingLookup pending, PendingKey key, long nowNanos) {
+        if (key.responseCount == key.transmissionCount) {
+            return true;
+        }
+        return nowNanos - pending.startNanos < hedgePolicy.getRetryTimeoutNanos()
+                ? hedgeBudget.admitHedge(false, pending.timeoutCount)
+                : hedgeBudget.admitRetry(nowNanos);
+    }
+
+    private String describeDelay(PendingLookup pending, PendingKey key) {
+        CheckpointId commit = follower.getLatestView().getCommit(key.shard);
+        if (key.earlyResult != null) {
+            return "no leading coordinator has confirmed checkpoint %s".formatted(key.earlyResult.checkpoint());
+        } else if (pending.lookup.minCheckpoint().isAfter(commit)) {
+            return "its shard is at checkpoint %s, before the requested %s"
+                    .formatted(commit, pending.lookup.minCheckpoint());
+        }
+        return "no replica of shard %d is reachable and current".formatted(key.shard);
+    }
+
+    private void failLookup(PendingLookup pending, Reason reason, String message) {
+        if (!pending.isEnded) {
+            endLookup(pending);
+            pending.future.completeExceptionally(new LookupException(reason, message));
+        }
+    }
+
+    private void endLookup(PendingLookup pending) {
+        pending.isEnded = true;
+        pending.timer.cancel();
+        pendingLookups.remove(pending.number);
+        lookupsAwaitingNotice.remove(pending);
+        pendingKeyCount -= pending.keys.size();
+        pendingBytes -= pending.resultBytes;
+    }
+}

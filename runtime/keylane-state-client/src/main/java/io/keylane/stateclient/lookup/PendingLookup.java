@@ -1,0 +1,53 @@
+package io.keylane.stateclient.lookup;
+
+import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.message.LookupMessage.KeyResult;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of one lookup. Only {@link LookupClient} changes it. */
+final class PendingLookup {
+    static final class PendingKey {
+        final byte[] key;
+        final int shard;
+        int nextReplicaIndex;
+        int transmissionCount;
+        int responseCount;
+
+        /** A result from a checkpoint whose notice has not arrived yet. */
+        @Nullable
+        KeyResult earlyResult;
+
+        @Nullable
+        KeyState state;
+
+        PendingKey(byte[] key, int shard) {
+            this.key = key;
+            this.shard = shard;
+        }
+    }
+
+    final long number;
+    final Lookup lookup;
+    final long startNanos;
+    final List<PendingKey> keys = new ArrayList<>();
+    final CompletableFuture<List<KeyState>> future = new CompletableFuture<>();
+    EventLoop.ScheduledAction timer = () -> {};
+    int timeoutCount;
+    int finishedKeyCount;
+    long resultBytes;
+    boolean isEnded;
+
+    PendingLookup(long number, Lookup lookup, long startNanos) {
+        this.number = number;
+        this.lookup = lookup;
+        this.startNanos = startNanos;
+        int shardCount = lookup.view().getLayout().placement().getShardCount();
+        for (byte[] key : lookup.keys()) {
+            keys.add(new PendingKey(key, KeyGroups.getKeyGroup(key, shardCount)));
+        }
+    }
+}

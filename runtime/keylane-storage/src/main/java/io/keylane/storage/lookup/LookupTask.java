@@ -1,0 +1,209 @@
+package io.keylane.storage.lookup;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.message.LookupMessage.EntryPage;
+import io.keylane.protocol.message.LookupMessage.KeyQuery;
+import io.keylane.protocol.message.LookupMessage.KeyResult;
+import io.keylane.protocol.message.LookupMessage.KeyStatus;
+import io.keylane.protocol.message.LookupMessage.StateSelection;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.LargeCells;
+import io.keylane.store.ReadBatch;
+import io.keylane.store.ScanRange;
+import io.keylane.store.StateStore;
+import io.keylane.store.StoreException;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the keys of one request. The store may show a part of a segment, so a key's result counts only if its shard had the same
+ * position, and no segment in progress, before and after all its reads.
+ *
+ * <p>Thread ownership: the main loop, except {@link #readStore}.
+ */
+final class LookupTask {
+    /** A page ends with the entry that reaches this size. */
+    private static final int MAX_PAGE_BYTES = 64 << 10;
+
+    /** The keys that remain at this size are refused, and the client asks for them again. */
+    private static final int MAX_RESULT_BYTES = 2 << 20;
+
+    private static final class KeyRead {
+        final KeyQuery query;
+        final ShardReplica shard;
+        final long generation;
+        KeyResult result;
+
+        KeyRead(KeyQuery query, ShardReplica shard) {
+            this.query = query;
+            this.shard = shard;
+            this.generation = shard.getGeneration();
+            this.result = KeyResult.createRefusal(query, KeyStatus.UNAVAILABLE);
+        }
+    }
+
+    private final StorageContext context;
+    private final StateStore store;
+    private final JobReplica job;
+    private final List<KeyRead> reads = new ArrayList<>();
+    private final List<KeyResult> results = new ArrayList<>();
+    private final BitSet corruptShards = new BitSet(0);
+    private long resultBytes;
+
+    LookupTask(StorageContext context, JobReplica job, List<KeyQuery> queries) {
+        this.context = context;
+        this.store = context.getStore();
+        this.job = job;
+        for (KeyQuery query : queries) {
+            ShardReplica shard = job.findShard(query.shard());
+            if (shard != null
+                    && shard.isReadable(query.floor(), job.getProgress().getPublishedEpoch())) {
+                reads.add(new KeyRead(query, shard));
+            } else {
+                results.add(KeyResult.createRefusal(query, KeyStatus.UNAVAILABLE));
+            }
+        }
+    }
+
+    /** Reads all keys together, which costs least, and then alone each key that met a segment or corrupt data. */
+    void readStore() {
+        tryReadKeys(reads);
+        for (KeyRead read : reads) {
+            if (read.result.status() == KeyStatus.UNAVAILABLE && !tryReadKeys(List.of(read))) {
+                corruptShards.set(read.shard.getIndex());
+            }
+        }
+    }
+
+    /** Returns one result per query. Called once, after {@link #readStore} if that runs at all. */
+    List<KeyResult> collectResults() {
+        for (KeyRead read : reads) {
+            // A read that raced with the deletion or import of its shard may have found a present key absent.
+            boolean isValid = read.shard.getGeneration() == read.generation;
+            results.add(isValid ? read.result : KeyResult.createRefusal(read.query, KeyStatus.UNAVAILABLE));
+            if (isValid && corruptShards.get(read.shard.getIndex())) {
+                job.markDamaged(read.shard);
+            }
+        }
+        return results;
+    }
+
+    /** Returns false if the store has found corrupt data. */
+    private boolean tryReadKeys(List<KeyRead> batch) {
+        try {
+            if (resultBytes < MAX_RESULT_BYTES) {
+                readKeys(batch);
+            }
+            return true;
+        } catch (StoreException exception) {
+            context.recordCorruption(exception);
+            return false;
+        }
+    }
+
+    private void readKeys(List<KeyRead> batch) {
+        @Nullable CheckpointId[] checkpoints = new CheckpointId[batch.size()];
+        for (int index = 0; index < batch.size(); index++) {
+            ShardReplica shard = batch.get(index).shard;
+            CheckpointId checkpoint = getStoredCheckpoint(shard);
+            checkpoints[index] = shard.isApplying() ? null : checkpoint;
+        }
+        ByteReader cells = readValueCells(batch);
+        for (int index = 0; index < batch.size() && resultBytes < MAX_RESULT_BYTES; index++) {
+            KeyRead read = batch.get(index);
+            CheckpointId checkpoint = checkpoints[index];
+            KeyResult result = readKey(read, cells, Objects.requireNonNullElse(checkpoint, CheckpointId.INITIAL));
+            VarHandle.acquireFence();
+            if (!read.shard.isApplying() && getStoredCheckpoint(read.shard).equals(checkpoint)) {
+                read.result = result;
+                resultBytes += result.countBytes();
+            }
+        }
+    }
+
+    private CheckpointId getStoredCheckpoint(ShardReplica shard) {
+        return store.getPosition(shard.getStoreShard()).checkpoint();
+    }
+
+    private ByteReader readValueCells(List<KeyRead> batch) {
+        int keyCount = 0;
+        for (KeyRead read : batch) {
+            keyCount += read.query.selection().valueStateIds().length;
+        }
+        long[] shards = new long[keyCount];
+        int[] offsets = new int[keyCount];
+        int[] lengths = new int[keyCount];
+        ByteWriter keys = new ByteWriter();
+        int index = 0;
+        for (KeyRead read : batch) {
+            for (int stateId : read.query.selection().valueStateIds()) {
+                shards[index] = read.shard.getStoreShard();
+                offsets[index] = keys.getSize();
+                StorageKeys.writeStatePrefix(keys, stateId, read.query.key());
+                lengths[index] = keys.getSize() - offsets[index];
+                index++;
+            }
+        }
+        ByteWriter cells = new ByteWriter();
+        if (keyCount > 0) {
+            store.readCells(new ReadBatch(keyCount, shards, keys.getArray(), offsets, lengths, true), cells);
+        }
+        return new ByteReader(cells.getArray(), 0, cells.getSize());
+    }
+
+    /** Consumes the key's cells from {@code batchCells}, and scans its large cells and its collections. */
+    private KeyResult readKey(KeyRead read, ByteReader batchCells, CheckpointId checkpoint) {
+        StateSelection selection = read.query.selection();
+        ByteWriter cells = new ByteWriter();
+        EntryCursor cursor = new EntryCursor();
+        boolean isTooLarge = false;
+        for (int stateId : selection.valueStateIds()) {
+            cursor.readCell(batchCells);
+            if (!LargeCells.isLarge(cursor.getCellLength())) {
+                cells.writeBytes(batchCells.getArray(), cursor.getCellOffset(), cursor.getCellLength());
+                continue;
+            }
+            byte[] entry = scanPage(read, stateId, new byte[0], 1).entries();
+            if (entry.length == 0) {
+                isTooLarge = true;
+            } else {
+                cursor.readEntry(new ByteReader(entry));
+                cells.writeBytes(entry, cursor.getCellOffset(), cursor.getCellLength());
+            }
+        }
+        List<EntryPage> pages = new ArrayList<>();
+        for (int stateId : selection.collectionStateIds()) {
+            EntryPage page = scanPage(read, stateId, selection.pageStart(), selection.pageSize());
+            isTooLarge |= page.entries().length == 0 && !page.isLast();
+            pages.add(page);
+        }
+        return isTooLarge
+                ? KeyResult.createRefusal(read.query, KeyStatus.TOO_LARGE)
+                : new KeyResult(read.query.queryId(), KeyStatus.OK, checkpoint, cells.toByteArray(), pages);
+    }
+
+    private EntryPage scanPage(KeyRead read, int stateId, byte[] pageStart, int pageSize) {
+        ByteWriter writer = new ByteWriter();
+        StorageKeys.writeStatePrefix(writer, stateId, read.query.key());
+        byte[] prefix = writer.toByteArray();
+        var range = new ScanRange(
+                StorageKeys.concatenate(prefix, pageStart),
+                StorageKeys.getPrefixEnd(prefix),
+                pageSize,
+                MAX_PAGE_BYTES,
+                cellBytes -> false);
+        writer.truncate(0);
+        boolean isLast = store.scanEntries(read.shard.getStoreShard(), range, writer);
+        return new EntryPage(writer.toByteArray(), isLast);
+    }
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.keylane</groupId>
+    <artifactId>keylane-parent</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>keylane-gateway</artifactId>
+  <description>The HTTP service for online lookups of committed state.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-transfer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-protocol</artifactId>
+      <classifier>simulation</classifier>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,143 @@
+package io.keylane.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keylane.api.JobGraph;
+import io.keylane.gateway.ReaderTokens.Permissions;
+import io.keylane.gateway.RequestException.Code;
+import io.keylane.node.StartupException;
+import io.keylane.stateclient.lookup.Lookup;
+import io.keylane.stateclient.lookup.LookupClient;
+import io.keylane.stateclient.lookup.LookupException;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authenticates and answers requests. Nothing of a request is logged. Thread-safe. */
+final class GatewayRoutes {
+    /** Answers a request whose head has been accepted. It does its own work on {@code executor}. */
+    interface Route {
+        CompletableFuture<GatewayResponse> handleBody(byte[] body, Executor executor);
+    }
+
+    private static final String LOOKUP_PATH = "/v1/lookup";
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayRoutes.class);
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final GatewayResponse HEALTHY =
+            new GatewayResponse(200, GatewayResponse.JSON_TYPE, "{\"status\":\"OK\"}".getBytes(UTF_8));
+
+    private final LookupClient client;
+    private final ReaderTokens tokens;
+    private final @Nullable String monitorToken;
+    private final LookupPlanner planner;
+    private final ResultRenderer renderer;
+    private final GatewayMeters meters;
+    private final Set<Class<?>> loggedFailureTypes = ConcurrentHashMap.newKeySet();
+
+    /** {@code monitorToken} is null without TLS, because it also opens the nodes' ports. */
+    GatewayRoutes(LookupClient client, JobGraph graph, ReaderTokens tokens, @Nullable String monitorToken) {
+        this.client = client;
+        this.tokens = tokens;
+        this.monitorToken = monitorToken;
+        StateFormats formats = new StateFormats(graph);
+        this.planner = new LookupPlanner(formats);
+        this.renderer = new ResultRenderer(formats);
+        this.meters = new GatewayMeters(client);
+    }
+
+    /** Throws {@link RequestException} for a request whose body need not be read. */
+    Route selectRoute(String method, String path, String authorization) {
+        String expectedMethod = getMethod(path);
+        byte[] token = authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? authorization.substring(BEARER_PREFIX.length()).strip().getBytes(UTF_8)
+                : new byte[0];
+        Route route =
+                switch (path) {
+                    case "/health" -> (body, executor) -> CompletableFuture.completedFuture(HEALTHY);
+                    case "/ready" ->
+                        (body, executor) -> {
+                            client.getLatestView();
+                            return CompletableFuture.completedFuture(HEALTHY);
+                        };
+                    case "/metrics" -> {
+                        if (monitorToken == null || !MessageDigest.isEqual(monitorToken.getBytes(UTF_8), token)) {
+                            authenticateReader(token);
+                        }
+                        yield (body, executor) -> CompletableFuture.completedFuture(meters.scrapeMeters());
+                    }
+                    case LOOKUP_PATH -> {
+                        Permissions permissions = authenticateReader(token);
+                        yield (body, executor) -> lookUpKeys(body, permissions, executor);
+                    }
+                    default -> {
+                        authenticateReader(token);
+                        throw new RequestException(
+                                Code.NOT_FOUND, "The paths are /v1/lookup, /metrics, /ready and /health");
+                    }
+                };
+        if (!method.equals(expectedMethod)) {
+            throw new RequestException(
+                    Code.METHOD_NOT_ALLOWED, "%s requires the method %s".formatted(path, expectedMethod));
+        }
+        return route;
+    }
+
+    static String getMethod(String path) {
+        return path.equals(LOOKUP_PATH) ? "POST" : "GET";
+    }
+
+    /** Counts {@code failure} and returns its response. */
+    GatewayResponse reportFailure(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException
+                ? Objects.requireNonNullElse(failure.getCause(), failure)
+                : failure;
+        RequestException refusal;
+        if (cause instanceof RequestException known) {
+            refusal = known;
+        } else if (cause instanceof LookupException lookupFailure) {
+            refusal = RequestException.fromLookupFailure(lookupFailure);
+        } else {
+            // The message of a serializer's exception may quote a key or value.
+            String description = cause instanceof StartupException
+                    ? String.valueOf(cause.getMessage())
+                    : cause.getClass().getName();
+            if (loggedFailureTypes.add(cause.getClass())) {
+                LOGGER.error("A lookup failed with {} at {}", description, List.of(cause.getStackTrace()));
+            }
+            refusal = new RequestException(Code.INTERNAL_ERROR, "The lookup failed: " + description);
+        }
+        meters.recordError(refusal.getCode());
+        return refusal.toResponse();
+    }
+
+    private Permissions authenticateReader(byte[] token) {
+        Permissions permissions = tokens.findPermissions(token);
+        if (permissions == null) {
+            throw new RequestException(
+                    Code.UNAUTHORIZED,
+                    "The request needs the header 'Authorization: Bearer TOKEN' with a reader's token");
+        }
+        return permissions;
+    }
+
+    private CompletableFuture<GatewayResponse> lookUpKeys(byte[] body, Permissions permissions, Executor executor) {
+        long startNanos = System.nanoTime();
+        Lookup lookup = planner.planLookup(LookupBody.parseBody(body), permissions, client.getLatestView());
+        return client.readKeys(lookup)
+                .thenApplyAsync(
+                        states -> {
+                            byte[] json = renderer.renderResults(lookup, states);
+                            meters.recordLookup(states.size(), System.nanoTime() - startNanos);
+                            return new GatewayResponse(200, GatewayResponse.JSON_TYPE, json);
+                        },
+                        executor);
+    }
+}

@@ -1,0 +1,88 @@
+package io.keylane.gateway;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.StateSchema;
+import io.keylane.stateclient.lookup.KeyState;
+import io.keylane.stateclient.lookup.Lookup;
+import io.keylane.transfer.state.StateFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.List;
+
+/** Writes the JSON of a lookup's results. Keys and values have the JSON of an export. Thread-safe. */
+final class ResultRenderer {
+    private static final JsonFactory JSON = new JsonFactory();
+
+    private final StateFormats formats;
+
+    ResultRenderer(StateFormats formats) {
+        this.formats = formats;
+    }
+
+    byte[] renderResults(Lookup lookup, List<KeyState> states) {
+        ByteWriter output = new ByteWriter(256 * (1 + states.size()));
+        try (JsonGenerator generator = JSON.createGenerator(output.asOutputStream())) {
+            generator.writeStartObject();
+            generator.writeArrayFieldStart("results");
+            for (int index = 0; index < states.size(); index++) {
+                writeResult(generator, lookup.keys().get(index), states.get(index));
+            }
+            generator.writeEndArray();
+            generator.writeStringField(
+                    "job_instance_id", lookup.view().getLayout().jobInstanceId());
+            generator.writeEndObject();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+
+    private void writeResult(JsonGenerator generator, byte[] key, KeyState state) throws IOException {
+        int[] valueIds = state.selection().valueStateIds();
+        int[] collectionIds = state.selection().collectionStateIds();
+        generator.writeStartObject();
+        formats.getFormat(state.view(), valueIds.length > 0 ? valueIds[0] : collectionIds[0])
+                .key()
+                .writeField(generator, "key", key);
+        generator.writeStringField("checkpoint", state.getCheckpoint().toString());
+        generator.writeObjectFieldStart("values");
+        for (int index = 0; index < valueIds.length; index++) {
+            StateFormat format = formats.getFormat(state.view(), valueIds[index]);
+            byte[] value = state.findValue(index);
+            if (value != null) {
+                format.value().writeField(generator, format.schema().state(), value);
+            }
+        }
+        for (int index = 0; index < collectionIds.length; index++) {
+            StateFormat format = formats.getFormat(state.view(), collectionIds[index]);
+            KeyState.ElementPage page = state.getPage(index);
+            if (!page.elements().isEmpty() || page.nextPageStart() != null) {
+                writePage(generator, format, page);
+            }
+        }
+        generator.writeEndObject();
+        generator.writeEndObject();
+    }
+
+    private static void writePage(JsonGenerator generator, StateFormat format, KeyState.ElementPage page)
+            throws IOException {
+        generator.writeObjectFieldStart(format.schema().state());
+        generator.writeArrayFieldStart("entries");
+        for (KeyState.Element element : page.elements()) {
+            generator.writeStartObject();
+            if (format.schema().kind() == StateSchema.Kind.MAP) {
+                format.mapKey().writeField(generator, "map_key", element.mapKey());
+            }
+            format.value().writeField(generator, "value", element.value());
+            generator.writeEndObject();
+        }
+        generator.writeEndArray();
+        if (page.nextPageStart() != null) {
+            generator.writeStringField("next_cursor", Base64.getUrlEncoder().encodeToString(page.nextPageStart()));
+        }
+        generator.writeEndObject();
+    }
+}

@@ -1,0 +1,61 @@
+package io.keylane.gateway;
+
+import io.keylane.api.JobGraph;
+import io.keylane.gateway.RequestException.Code;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.message.LookupMessage.LayoutVersion;
+import io.keylane.stateclient.lookup.JobView;
+import io.keylane.transfer.state.StateFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Binds the serializers of the gateway's version of the job to the catalog of each checkpoint. Thread-safe. */
+final class StateFormats {
+    /** Each attempt adds entries, and only those of the last two are in use. */
+    private static final int MAX_CACHED_COUNT = 4096;
+
+    private record CacheKey(LayoutVersion version, int stateId) {}
+
+    private final JobGraph graph;
+    private final Map<CacheKey, Supplier<StateFormat>> cache = new ConcurrentHashMap<>();
+
+    StateFormats(JobGraph graph) {
+        this.graph = graph;
+    }
+
+    /** Throws {@link RequestException} if the job has removed the state, or stores what these classes would omit or misread. */
+    StateFormat getFormat(JobView view, int stateId) {
+        CacheKey key = new CacheKey(view.getVersion(), stateId);
+        Supplier<StateFormat> format = cache.get(key);
+        if (format == null) {
+            if (cache.size() >= MAX_CACHED_COUNT) {
+                cache.clear();
+            }
+            format = cache.computeIfAbsent(
+                    key, unused -> bindFormat(view.getLayout().catalog(), stateId));
+        }
+        return format.get();
+    }
+
+    private Supplier<StateFormat> bindFormat(StateCatalog catalog, int stateId) {
+        if (stateId >= catalog.schemas().size()
+                || catalog.schemas().get(stateId).isRemoved()) {
+            return () -> {
+                throw new RequestException(
+                        Code.UNAVAILABLE, "An upgrade of the job has added or removed a state during the lookup");
+            };
+        }
+        try {
+            StateFormat format = StateFormat.getCompleteFormat(graph, catalog, stateId);
+            return () -> format;
+        } catch (StartupException refusal) {
+            return () -> {
+                throw new RequestException(
+                        Code.INCOMPATIBLE_FORMAT,
+                        "Restart the gateway with the job's current version. " + refusal.getMessage());
+            };
+        }
+    }
+}

@@ -1,0 +1,366 @@
+package io.keylane.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.Limits;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapState;
+import io.keylane.api.state.State;
+import io.keylane.api.state.ValueState;
+import io.keylane.node.security.ClusterCredentials;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.ShardCommits;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.message.LookupMessage.EntryPage;
+import io.keylane.protocol.message.LookupMessage.JobLayout;
+import io.keylane.protocol.message.LookupMessage.JobNotice;
+import io.keylane.protocol.message.LookupMessage.KeyQuery;
+import io.keylane.protocol.message.LookupMessage.KeyResult;
+import io.keylane.protocol.message.LookupMessage.KeyStatus;
+import io.keylane.protocol.message.LookupMessage.LayoutVersion;
+import io.keylane.protocol.message.LookupMessage.LookupRequest;
+import io.keylane.protocol.message.LookupMessage.LookupResponse;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.stateclient.lookup.LookupClient;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends bytes through the HTTP handlers to a client whose storage nodes have the count 7 for each key. */
+class GatewayHttpTest {
+    private static final CheckpointId CHECKPOINT = new CheckpointId(1, 57);
+    private static final String VALID_BODY = "{'operator':'card','keys':['4111'],'states':['profile']}";
+
+    record Profile(long count) {}
+
+    record ExtendedProfile(long count, long amount) {}
+
+    record Terminal(String merchantId, int number) {}
+
+    private record StateHolder<K>(List<State<?>> states) implements KeyedFunction<K, Long, Long> {
+        @Override
+        public List<State<?>> getStates() {
+            return states;
+        }
+
+        @Override
+        public Callback<Long> processRecord(K key, Long record, StateReader reader) {
+            return context -> {};
+        }
+    }
+
+    private static final class EmptySource implements Source<Long> {
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return List.of();
+        }
+
+        @Override
+        public SourceReader<Long> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private final SimulatedCluster simulation = new SimulatedCluster(1);
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private LookupClient client;
+    private KeyStatus storageStatus = KeyStatus.OK;
+    private byte[] storedValue = Serializers.forRecord(Profile.class).toBytes(new Profile(7));
+    private String token;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        SimulatedNode storage = simulation.startNode("storage");
+        storage.getTransport().setHandler((sender, message) -> storage.getTransport()
+                .sendMessage(
+                        sender,
+                        new LookupResponse(((LookupRequest) message)
+                                .queries().stream().map(this::answerQuery).toList())));
+        client = LookupClient.startClient(
+                simulation.startNode("gateway"), List.of(), "fraud", Duration.ofSeconds(1), Duration.ofSeconds(1));
+        var tokens =
+                new ReaderTokens(directory, ReaderTokens.parseGrants("scoring:card/profile, scoring:terminal"), true);
+        HttpConnection.addHandlers(channel, new GatewayRoutes(client, createGraph(Profile.class), tokens, null));
+        token = ClusterCredentials.readToken(tokens.getFirstTokenFile());
+        announceCatalog(1, new StateCatalog(StateSchema.describeGraph(createGraph(Profile.class))));
+    }
+
+    @Test
+    void acceptsByteOrderMarkLineBreaksAndAnyFieldOrder() {
+        assertThat(
+                        postBody(
+                                "\uFEFF{\r\n'states':['profile'],'keys':['zürich', 'a'],'cursor':null,\r\n'operator':'card'}\r\n"))
+                .startsWith("HTTP/1.1 200")
+                .endsWith(
+                        "{'results':[{'key':'zürich','checkpoint':'1-57','values':{'profile':{'count':7}}},"
+                                + "{'key':'a','checkpoint':'1-57','values':{'profile':{'count':7}}}],'job_instance_id':'first'}");
+    }
+
+    @Test
+    void convertsRecordKeysAsAnExportDoes() {
+        assertThat(
+                        postBody(
+                                "{'operator':'terminal','keys':[ {'number':1, 'merchant_id':'é'} ,{'merchant_id':'b','number':2}]}"))
+                .contains("'key':{'merchant_id':'é','number':1}", "'key':{'merchant_id':'b','number':2}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ``| 400 | must be a JSON object
+            {'operator':'card','keys':['4111' | 400 | malformed JSON
+            {'operator':'card','keys':[x4111]} | 400 | at line 1, column
+            {'operator':'card','keys':[],'keys':[]} | 400 | duplicate field
+            {'operator':'card','keys':[]} {} | 400 | must end after
+            {'keys':['4111']} | 400 | operator is required
+            {'operator':'card'} | 400 | keys is required
+            {'operator':'card','keys':'4111'} | 400 | keys must be an array
+            {'operator':'card','keys':['a',4111]} | 400 | keys[1]: expected a JSON string
+            {'operator':'terminal','keys':['4111']} | 400 | keys[0]
+            {'operator':'terminal','keys':[null]} | 400 | must not be null
+            {'operator':'card','keys':[],'state':['profile']} | 400 | Unknown field 'state'
+            {'operator':'card','keys':[],'states':[]} | 400 | must not be empty
+            {'operator':'card','keys':[],'limit':1001} | 400 | from 1 to 1000
+            {'operator':'card','keys':['a'],'cursor':'AA'} | 400 | one key and one state
+            {'operator':'card','keys':['a'],'states':['profile'],'cursor':'AA'} | 400 | a map or list
+            {'operator':'card','keys':['a'],'states':['holds'],'cursor':'?'} | 400 | next_cursor
+            {'operator':'card','keys':['a'],'min_checkpoint':'57'} | 400 | such as 1-57
+            {'operator':'card','keys':['a'],'min_checkpoint':'1-57'} | 400 | requires the job_instance_id
+            {'operator':'cards','keys':['4111']} | 404 | [card, terminal]
+            {'operator':'card','keys':['4111'],'states':['']} | 404 | [profile, holds]
+            {'operator':'card','keys':['a'],'min_checkpoint':'1-5','job_instance_id':'other'} | 409 | job_replaced
+            {'operator':'card','keys':['4111'],'min_checkpoint':'1-58','job_instance_id':'first'} | 503 | before the requested 1-58
+            """)
+    void namesCauseOfRefusalWithoutKeyAndKeepsConnection(String body, int statusCode, String expectedText) {
+        assertThat(postBody(body))
+                .startsWith("HTTP/1.1 " + statusCode)
+                .contains(expectedText)
+                .doesNotContain("4111");
+        assertThat(postBody(VALID_BODY)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void limitsBodySizeKeyCountAndKeySize() {
+        assertThat(postBody(" ".repeat(HttpConnection.MAX_BODY_BYTES) + VALID_BODY))
+                .startsWith("HTTP/1.1 413")
+                .containsOnlyOnce("HTTP/1.1");
+        assertThat(postBody(VALID_BODY.replace("'4111'", "'a',".repeat(1000) + "'a'")))
+                .contains("413", "at most 1000");
+        assertThat(postBody(VALID_BODY.replace("4111", "a".repeat(Limits.MAX_KEY_BYTES + 1))))
+                .contains("400", "keyBytes=16385");
+        assertThat(postBody(VALID_BODY.replace("'4111'", "'a',".repeat(999) + "'a'")))
+                .startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void requiresTokenExceptForProbes() {
+        for (String invalidToken : List.of("", token + "0")) {
+            token = invalidToken;
+            assertThat(postBody(VALID_BODY)).startsWith("HTTP/1.1 401");
+            assertThat(sendText(formatRequest("GET /metrics", ""))).startsWith("HTTP/1.1 401");
+            assertThat(sendText(formatRequest("GET /ready", ""))).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void showsLimitedReaderOnlyItsStates() {
+        assertThat(postBody("{'operator':'card','keys':['a']}"))
+                .contains("profile", "'holds':{'entries':[{'map_key':'m','value':'v'}]}");
+        token = ClusterCredentials.readToken(directory.resolve("reader-scoring.token"));
+
+        assertThat(postBody("{'operator':'card','keys':['a']}"))
+                .contains("profile")
+                .doesNotContain("holds");
+        assertThat(postBody("{'operator':'card','keys':['a'],'states':['profile','holds']}"))
+                .startsWith("HTTP/1.1 403");
+        assertThat(postBody("{'operator':'other','keys':['a']}"))
+                .startsWith("HTTP/1.1 403")
+                .doesNotContain("terminal");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() {
+        assertThat(sendText(formatRequest("POST /v1/lookup", VALID_BODY) + formatRequest("GET /v1/lookup", "")
+                        + formatRequest("GET /other", "") + "no request\r\n\r\n"))
+                .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 405", "HTTP/1.1 404", "HTTP/1.1 400");
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void refusesOnlyStateWhoseFormatIsNewerThanItsClasses() {
+        announceCatalog(
+                2,
+                client.getLatestView()
+                        .getLayout()
+                        .catalog()
+                        .withSchemas(StateSchema.describeGraph(createGraph(ExtendedProfile.class))));
+
+        assertThat(postBody(VALID_BODY)).contains("503", "incompatible_format", "amount");
+        assertThat(postBody(VALID_BODY.replace("profile", "holds"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void reportsDeletedJobEvenIfFormerLeaderStillDescribesIt() {
+        StateCatalog catalog = client.getLatestView().getLayout().catalog();
+        client.handleMessage(
+                "leader",
+                new JobNotice(
+                        2,
+                        0,
+                        new LayoutVersion(0, 0, 0, 0),
+                        null,
+                        ShardCommits.createEven(CheckpointId.INITIAL),
+                        Map.of()));
+        announceCatalog(2, catalog);
+
+        assertThat(postBody(VALID_BODY)).contains("503", "has no job 'fraud'");
+        assertThat(sendText(formatRequest("GET /ready", ""))).startsWith("HTTP/1.1 503");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"QUOTA_EXCEEDED, 429, storage.lookup-rate", "TOO_LARGE, 422, 1 MiB", "UNAVAILABLE, 503, no replica"})
+    void translatesRefusalOfStorageNode(KeyStatus status, int statusCode, String expectedText) {
+        storageStatus = status;
+        assertThat(postBody(VALID_BODY)).startsWith("HTTP/1.1 " + statusCode).contains(expectedText);
+    }
+
+    @Test
+    void reportsUndecodableValueAsError() {
+        storedValue = new byte[] {-1};
+        assertThat(postBody(VALID_BODY)).startsWith("HTTP/1.1 500").doesNotContain("4111");
+    }
+
+    @Test
+    void exposesExactlyTheDocumentedMetrics() throws IOException {
+        postBody(VALID_BODY);
+        String metrics = sendText(formatRequest("GET /metrics", ""));
+
+        assertThat(metrics).contains("keylane_gateway_keys_total 1.0");
+        assertThat(findMetricNames(metrics))
+                .isEqualTo(findMetricNames(Files.readString(Path.of("../../docs/reference/metrics.md"))));
+    }
+
+    private static Set<String> findMetricNames(String text) {
+        return Pattern.compile("keylane_gateway_\\w+")
+                .matcher(text)
+                .results()
+                .map(match -> match.group().replaceFirst("_(count|sum|max|bucket)$", ""))
+                .collect(Collectors.toSet());
+    }
+
+    private static JobGraph createGraph(Class<? extends Record> profileClass) {
+        return JobGraph.buildGraph(
+                new Job() {
+                    @Override
+                    public String getName() {
+                        return "fraud";
+                    }
+
+                    @Override
+                    public void defineGraph(JobGraph graph, List<String> arguments) {
+                        State<?> profile = ValueState.declare("profile", Serializers.forRecord(profileClass));
+                        var input = graph.readFrom("input", new EmptySource());
+                        input.keyBy(record -> "", Serializers.STRING, Serializers.LONG)
+                                .process(
+                                        "card",
+                                        new StateHolder<>(List.of(
+                                                profile,
+                                                MapState.declare("holds", Serializers.STRING, Serializers.STRING))));
+                        input.keyBy(
+                                        record -> new Terminal("", 0),
+                                        Serializers.forRecord(Terminal.class),
+                                        Serializers.LONG)
+                                .process("terminal", new StateHolder<>(List.of(profile)));
+                    }
+                },
+                List.of());
+    }
+
+    private void announceCatalog(int revision, StateCatalog catalog) {
+        var placement =
+                new Placement(revision, List.of(SimulatedNode.createEndpoint("storage")), new int[3], List.of());
+        client.handleMessage(
+                "leader",
+                new JobNotice(
+                        1,
+                        revision,
+                        new LayoutVersion(0, 1, revision, 1),
+                        new JobLayout("first", catalog, placement),
+                        ShardCommits.createEven(CHECKPOINT),
+                        Map.of("card", new byte[1], "terminal", new byte[1])));
+    }
+
+    private KeyResult answerQuery(KeyQuery query) {
+        if (storageStatus != KeyStatus.OK || query.floor().isAfter(CHECKPOINT)) {
+            return KeyResult.createRefusal(
+                    query, storageStatus == KeyStatus.OK ? KeyStatus.UNAVAILABLE : storageStatus);
+        }
+        ByteWriter cell = new ByteWriter();
+        Entries.writeCell(cell, storedValue, 0, storedValue.length, State.NO_EXPIRY);
+        ByteWriter key = new ByteWriter();
+        StorageKeys.writeStatePrefix(key, 2, query.key());
+        key.writeUtf8("m");
+        ByteWriter entry = new ByteWriter();
+        Entries.writeKey(entry, key.getArray(), 0, key.getSize());
+        Entries.writeCell(entry, new byte[] {'v'}, 0, 1, State.NO_EXPIRY);
+        return new KeyResult(
+                query.queryId(),
+                KeyStatus.OK,
+                CHECKPOINT,
+                cell.toByteArray(),
+                List.of(new EntryPage(entry.toByteArray(), true)));
+    }
+
+    private String postBody(String body) {
+        return sendText(formatRequest("POST /v1/lookup", body));
+    }
+
+    private String formatRequest(String target, String body) {
+        return "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(target, token, body.getBytes(UTF_8).length, body);
+    }
+
+    /** Single quotes stand for double quotes, in both directions. */
+    private String sendText(String text) {
+        channel.writeInbound(Unpooled.copiedBuffer(text.replace('\'', '"'), UTF_8));
+        simulation.runFor(Duration.ofSeconds(2));
+        channel.runPendingTasks();
+        StringBuilder response = new StringBuilder();
+        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+            response.append(bytes.toString(UTF_8));
+            bytes.release();
+        }
+        return response.toString().replace('"', '\'');
+    }
+}
