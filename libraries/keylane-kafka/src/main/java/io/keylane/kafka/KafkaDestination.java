@@ -4,7 +4,9 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.connector.TargetClaim;
 import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.publish.ClaimLog;
 import io.keylane.kafka.publish.ProducerSettings;
 import io.keylane.kafka.publish.StreamConfig;
 import io.keylane.kafka.publish.StreamProducer;
@@ -108,6 +110,20 @@ final class KafkaDestination implements Destination {
     @Override
     public boolean mayHaveUntrackedOutput(String jobInstanceId) {
         return createConfig(jobInstanceId, 0).hasWrittenTopic();
+    }
+
+    @Override
+    public void claimTargets(String jobName, String jobInstanceId, Consumer<List<TargetClaim>> checkClaims) {
+        try (var claims = new ClaimLog(createConfig(jobInstanceId, 0), jobName)) {
+            claims.claimTopics(jobInstanceId, checkClaims);
+        }
+    }
+
+    @Override
+    public List<TargetClaim> listClaims(String jobName) {
+        try (var claims = new ClaimLog(createConfig("", 0), jobName)) {
+            return claims.listClaims();
+        }
     }
 
     @Override

@@ -49,10 +49,12 @@ public final class WorkerConfiguration {
             "worker.confirmed-removals",
             "",
             "The sources, operators and OPERATOR/STATE names that this version of the job may lack, separated by commas.",
-            text -> Arrays.stream(text.split(",", -1))
-                    .map(String::strip)
-                    .filter(name -> !name.isEmpty())
-                    .toList());
+            WorkerConfiguration::parseNames);
+    public static final Setting<List<String>> REPEAT_OUTPUT_OF = new Setting<>(
+            "worker.repeat-output-of",
+            "",
+            "The ids of other instances of this job whose output it may publish again, separated by commas. The job's error names them.",
+            WorkerConfiguration::parseNames);
     public static final Setting<Boolean> SHOW_EXCEPTION_MESSAGES = new Setting<>(
             "worker.show-exception-messages",
             "false",
@@ -134,6 +136,7 @@ public final class WorkerConfiguration {
             JOB_NAME,
             JOB_ARGUMENTS,
             CONFIRMED_REMOVALS,
+            REPEAT_OUTPUT_OF,
             SHOW_EXCEPTION_MESSAGES,
             TASKS,
             THREADS,
@@ -154,6 +157,13 @@ public final class WorkerConfiguration {
 
     public static String getJobName(Configuration configuration) {
         return configuration.get(JOB_NAME).orElseGet(() -> configuration.get(JOB));
+    }
+
+    /** Like {@link #getJobName(Configuration)}, for {@code settings} that are not validated yet. {@code job} is the value of {@link #JOB}. */
+    public static String getJobName(Map<String, String> settings, String job) {
+        return Optional.ofNullable(settings.get(JOB_NAME.name()))
+                .flatMap(JOB_NAME.parser())
+                .orElse(job);
     }
 
     public static JobGraph confirmRemovals(Configuration configuration, JobGraph graph) {
@@ -190,9 +200,18 @@ public final class WorkerConfiguration {
                                 configuration.get(MAX_READS_IN_FLIGHT), configuration.get(HEDGING)),
                         ExchangeSettings.DEFAULT,
                         new PublisherSettings(
-                                PublisherSettings.DEFAULT.maxTransactionBytes(), configuration.get(OUTPUT_BUFFER)))
+                                PublisherSettings.DEFAULT.maxTransactionBytes(),
+                                configuration.get(OUTPUT_BUFFER),
+                                configuration.get(REPEAT_OUTPUT_OF)))
                 .withResources(configuration.get(THREADS), heapBytes / HEAP_BYTES_PER_EFFECT_BYTE)
                 .withMembership(MembershipSettings.DEFAULT.withWarmUp(configuration.get(WARM_UP)));
+    }
+
+    private static List<String> parseNames(String text) {
+        return Arrays.stream(text.split(",", -1))
+                .map(String::strip)
+                .filter(name -> !name.isEmpty())
+                .toList();
     }
 
     private static Optional<Integer> parseCount(String text) {

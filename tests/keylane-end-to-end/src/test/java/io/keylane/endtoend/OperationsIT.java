@@ -61,6 +61,12 @@ class OperationsIT extends FraudClusterFixture {
         producer.waitForReport();
         verifyOutput(workload);
         stopCluster();
+
+        directory = directory.resolveSibling("empty cluster");
+        cluster = new LocalCluster(Installation.getCurrent(), directory);
+        startCluster(workload, "--workers", "1").requireFailure("has claimed topic", "--repeat-output");
+        startCluster(workload, "--workers", "1", "--repeat-output").requireSuccess();
+        stopCluster();
     }
 
     private static void damageRunFile(Path savepoint) throws IOException {

@@ -1,5 +1,6 @@
 package io.keylane.api.connector;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,20 @@ public interface Destination {
      */
     default boolean mayHaveUntrackedOutput(String jobInstanceId) {
         return false;
+    }
+
+    /**
+     * Gives an instance of {@code jobName} the right to publish to the targets of the job's sinks. It precedes the output of each
+     * attempt. A destination without claims lets a job that starts on empty state repeat the output of an earlier instance.
+     *
+     * @param checkClaims receives the claims on the targets that the instance has yet to claim, oldest first, and throws to refuse.
+     *     A claim must not take effect unless it has received all earlier ones of that target.
+     */
+    default void claimTargets(String jobName, String jobInstanceId, Consumer<List<TargetClaim>> checkClaims) {}
+
+    /** Returns the claims of all instances of {@code jobName} on the targets of the job's sinks, oldest first. It only reads. */
+    default List<TargetClaim> listClaims(String jobName) {
+        return List.of();
     }
 
     /** Returns the instance that publishes for the sinks of this one and of the equal {@code other}. Must not block. */

@@ -73,7 +73,7 @@ final class ProgressLog {
         return createRecord(transactionalId + REPLACEMENT_SEPARATOR + entry.offset, value.toByteArray());
     }
 
-    private static OutputRecord createRecord(String keyText, byte[] value) {
+    static OutputRecord createRecord(String keyText, byte[] value) {
         byte[] key = Utils.utf8(keyText);
         OutputRecord record = new OutputRecord();
         record.resetRecord(ByteBuffer.allocate(key.length + value.length)

@@ -37,11 +37,7 @@ public record StreamConfig(
             client.watchTopic(progressTopic);
             var retries = new RetryLoop(client, "read the progress of an output stream", settings.maxBlockMillis());
             var log = new ProgressLog(progressTopic, transactionalId);
-            var states =
-                    ProducerStates.lookUpStates(retries, List.of(log.getPartition()), catalog::getMinInSyncReplicas);
-            ProgressLog.Entry entry = log.findLastEntry(
-                    retries,
-                    Objects.requireNonNull(states.get(log.getPartition())).endOffset());
+            ProgressLog.Entry entry = log.findLastEntry(retries, lookUpEndOffset(retries, log));
             if (entry == null || entry.value().length == 0) {
                 return null;
             }
@@ -59,6 +55,12 @@ public record StreamConfig(
                     .stream()
                     .anyMatch(endOffset -> endOffset > 0);
         }
+    }
+
+    /** Returns an offset that follows all acknowledged records of the progress partition. */
+    long lookUpEndOffset(RetryLoop retries, ProgressLog log) {
+        var states = ProducerStates.lookUpStates(retries, List.of(log.getPartition()), catalog::getMinInSyncReplicas);
+        return Objects.requireNonNull(states.get(log.getPartition())).endOffset();
     }
 
     /** Returns the settings of the output topics, after it has checked the durability of them and of the progress topic. */

@@ -6,6 +6,7 @@ import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
@@ -36,6 +37,8 @@ public final class TopicCatalog {
 
     /** By transactional id, the last transaction whose markers this process has seen. */
     private final Map<String, ProducerIdAndEpoch> confirmedTransactions = new ConcurrentHashMap<>();
+
+    private final Map<String, Set<Uuid>> claimedTopicIdsByTransactionalId = new ConcurrentHashMap<>();
 
     private volatile boolean mayHaveKafka40Broker = true;
 
@@ -126,6 +129,12 @@ public final class TopicCatalog {
 
     boolean isTransactionConfirmed(String transactionalId, ProducerIdAndEpoch producer) {
         return producer.equals(confirmedTransactions.get(transactionalId));
+    }
+
+    /** Returns the mutable set of the topics whose claim by the stream's job instance this process has read. */
+    Set<Uuid> getClaimedTopicIds(String transactionalId) {
+        return claimedTopicIdsByTransactionalId.computeIfAbsent(
+                transactionalId, unused -> ConcurrentHashMap.newKeySet());
     }
 
     /** Such a broker appends a batch to whichever topic has its name. */

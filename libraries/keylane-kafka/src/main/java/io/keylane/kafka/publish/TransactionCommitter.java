@@ -105,9 +105,13 @@ final class TransactionCommitter {
      * @param endOffset that of a lookup of the progress partition
      */
     void storeReplacement(ProgressLog.Entry entry, ProgressRecord record, long endOffset) {
+        appendRecord(log.createReplacement(entry, record), endOffset);
+    }
+
+    /** Appends {@code record} to the progress partition outside any transaction. {@code endOffset} is that of a lookup. */
+    void appendRecord(OutputRecord record, long endOffset) {
         new BatchSender(client, config.settings(), config.catalog(), null)
-                .sendRecords(List.of(createProgressOutput(
-                        log.createReplacement(entry, record), session.allocateProducerId(), endOffset)));
+                .sendRecords(List.of(createProgressOutput(record, session.allocateProducerId(), endOffset)));
     }
 
     private PartitionOutput createProgressOutput(OutputRecord record, long producerId, long searchOffset) {

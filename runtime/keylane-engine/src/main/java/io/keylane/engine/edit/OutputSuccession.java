@@ -16,9 +16,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a restored job continue the output of the job instance that its savepoint came from, exactly once. That is
+ * Lets a restored or imported job continue the output of the job instance that its state came from, exactly once. That is
  * possible only if this predecessor has published nothing after the savepoint, and never will. Its methods block.
  *
+ * @param savepoint the checkpoint of the savepoint or export
  * @param streamCount the predecessor's output streams at the savepoint; it may have added more since
  * @param discardedIds the instances of imports that were discarded. They never ran, so their markers continue nothing.
  * @param idleThroughEpoch the predecessor is known to have no output between the savepoint and this epoch
@@ -36,18 +37,18 @@ public record OutputSuccession(
     /** Likewise, for the imports and restores that delete that job. */
     private static final String REPLACEMENT_SUFFIX = "-replaced";
 
-    private static final String ALREADY_CONTINUED = "Another restore has already continued the job's output";
+    private static final String ALREADY_CONTINUED = "Another restore or import has already continued the job's output";
 
     private static final String UNKNOWN_TOPICS =
             "The job's progress is of release 0.1.0, and no remaining output shows whether it writes the same topics."
                     + " Unless it is first started and stopped with this release, it cannot be blocked and could resume";
 
     private static final String FORMER_TOPICS =
-            "The restored job shares only topics that an earlier version of the savepoint's job wrote."
+            "The restored job shares only topics that an earlier version of the original job wrote."
                     + " Blocking that job would stop its other output, and otherwise it could return to those topics";
 
     private static final String UNTRACKED_OUTPUT =
-            "The destination has output, but no progress of the savepoint's job, as with another or a deleted progress topic,"
+            "The destination has output, but no progress of the original job, as with another or a deleted progress topic,"
                     + " or an output directory without its .keylane subdirectory. That job may have published there after the savepoint";
 
     public OutputSuccession(Destination destination, String predecessorId, CheckpointId savepoint, int streamCount) {
@@ -129,9 +130,14 @@ public record OutputSuccession(
     public @Nullable String findUntrackedOutput() {
         // A predecessor without streams at the savepoint may have run since, unless the coordinators know it as idle.
         boolean isUntracked = (streamCount > 0 || idleThroughEpoch == 0)
-                && inspectStreams().values().stream().allMatch(stream -> isReservation(stream.progress()))
+                && !hasProgress()
                 && destination.mayHaveUntrackedOutput(predecessorId);
         return isUntracked ? UNTRACKED_OUTPUT : null;
+    }
+
+    /** Returns whether the predecessor has run with this destination. It only reads. */
+    public boolean hasProgress() {
+        return inspectStreams().values().stream().anyMatch(stream -> !isReservation(stream.progress()));
     }
 
     /** Returns whether a restore or import has continued the predecessor's output, other than {@code exemptId}. It only reads. */
@@ -265,18 +271,18 @@ public record OutputSuccession(
             // The marker has replaced a progress that was not after its savepoint.
             return progress.epoch() <= marker.epoch()
                     ? null
-                    : "The job may have published output up to epoch=%d, after the savepoint's checkpoint %s"
+                    : "The job may have published output up to epoch=%d, after the savepoint's or export's checkpoint %s"
                             .formatted(progress.epoch() - 1, savepoint);
         }
         long lastEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
         boolean isCovered = lastEpoch <= Math.max(savepoint.epoch(), idleThroughEpoch);
         if (isDeferred && isCovered) {
-            return "The job was not stopped, and may have published output after the savepoint's checkpoint "
+            return "The job was not stopped, and may have published output after the savepoint's or export's checkpoint "
                     + savepoint;
         }
         return isCovered
                 ? null
-                : "The job has published output up to epoch=%d, after the savepoint's checkpoint %s"
+                : "The job has published output up to epoch=%d, after the savepoint's or export's checkpoint %s"
                         .formatted(lastEpoch, savepoint);
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Open, and so fence, all streams of its share. Progress is read only afterwards, because that read may wait for
  *       the open transactions of other streams.
+ *   <li>If it is the first worker, claim the job's targets for all: no checkpoint completes before each takeover has.
  *   <li>Finish each of these streams for the parent attempt.
  *   <li>Commit a start marker to its own stream. A replaced worker that opens the stream later finds the marker and
  *       publishes nothing. The takeover is now complete.
@@ -50,6 +51,7 @@ public final class Publisher {
     private final PageReader pageReader;
     private final PublisherSettings settings;
     private final Listener listener;
+    private final ClaimPolicy claimPolicy;
     private final StreamProgress startMarker;
     private final OutputQueue queue;
     private final DeferredProgress progress;
@@ -78,6 +80,7 @@ public final class Publisher {
     /** {@code destination} is null for a job without sinks. The publisher closes {@code pageReader}. */
     public Publisher(
             Environment environment,
+            String jobName,
             ControlMessage.Assignment assignment,
             int workerIndex,
             @Nullable Destination destination,
@@ -91,6 +94,8 @@ public final class Publisher {
         this.pageReader = pageReader;
         this.settings = settings;
         this.listener = listener;
+        claimPolicy = new ClaimPolicy(
+                jobName, settings.repeatedInstanceIds(), assignment.takeover().discardedInstanceIds());
         completedEpoch = assignment.parent().epoch();
         progress = new DeferredProgress(
                 environment.getMainLoop(),
@@ -197,6 +202,9 @@ public final class Publisher {
     private void handleStreamOpened() {
         if (--unopenedStreamCount > 0) {
             return;
+        }
+        if (workerIndex == 0) {
+            streams.get(0).claimTargets(Objects.requireNonNull(destination), assignment.jobInstanceId(), claimPolicy);
         }
         for (StreamHandle stream : streams) {
             var takeover = new StreamTakeover(

@@ -74,6 +74,15 @@ final class StreamHandle {
                 onOpened);
     }
 
+    /** A refusal prevents all later calls. */
+    void claimTargets(Destination destination, String jobInstanceId, ClaimPolicy policy) {
+        runAction(
+                blockingLoop,
+                "start",
+                () -> destination.claimTargets(policy.jobName(), jobInstanceId, policy::checkStart),
+                () -> {});
+    }
+
     /** Ignores the reservation of a restored job that writes other output. */
     void readProgress(
             Destination destination,

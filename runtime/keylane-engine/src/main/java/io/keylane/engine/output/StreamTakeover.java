@@ -118,7 +118,7 @@ final class StreamTakeover {
 
     private @Nullable String findConflict(@Nullable StreamProgress progress) {
         if (progress != null && progress.attempt() >= StreamProgress.RESERVED_ATTEMPT) {
-            return ("Output stream %d is ahead of attempt=%d, because a job that was restored from a savepoint has continued"
+            return ("Output stream %d is ahead of attempt=%d, because a job that was imported or restored from a savepoint has continued"
                             + " it. This job would repeat that job's output. If that restore has failed, repeat it."
                             + " If it was a restore into this cluster, you can instead discard it and restart a worker.")
                     .formatted(streamIndex, assignment.attempt());

@@ -106,6 +106,7 @@ final class AttemptComponents {
                 context.registry());
         publisher = new Publisher(
                 environment,
+                context.job().name(),
                 assignment,
                 workerIndex,
                 context.destination(),

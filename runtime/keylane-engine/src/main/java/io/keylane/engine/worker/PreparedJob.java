@@ -171,7 +171,8 @@ public record PreparedJob(
                 .toString();
     }
 
-    private static void openSinks(JobGraph graph) {
+    /** Must precede each use of the destination of {@code graph}. It blocks. */
+    public static void openSinks(JobGraph graph) {
         for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
             write.sink().open();
         }

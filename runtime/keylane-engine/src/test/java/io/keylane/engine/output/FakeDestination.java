@@ -4,12 +4,14 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.connector.TargetClaim;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ public final class FakeDestination implements Destination {
     public final Set<Integer> streamsWithoutOutput = new HashSet<>();
     public StreamSnapshot.Overlap overlap = StreamSnapshot.Overlap.SHARED;
     public boolean hasUntrackedOutput;
+    final List<TargetClaim> claims = new ArrayList<>();
     boolean defersProgress;
 
     /** Whether a publication stays pending while another is announced. */
@@ -71,6 +74,11 @@ public final class FakeDestination implements Destination {
     @Override
     public boolean mayHaveUntrackedOutput(String jobInstanceId) {
         return hasUntrackedOutput;
+    }
+
+    @Override
+    public void claimTargets(String jobName, String jobInstanceId, Consumer<List<TargetClaim>> checkClaims) {
+        checkClaims.accept(claims);
     }
 
     /** All jobs share their streams, but the record of a continuation is separate. */

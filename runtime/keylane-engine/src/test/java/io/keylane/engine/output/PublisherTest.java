@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
+import io.keylane.api.connector.TargetClaim;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.engine.epoch.OutboxCodec;
@@ -23,6 +24,7 @@ import io.keylane.stateclient.PageReader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -39,7 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PublisherTest {
     private static final int STREAM_COUNT = 3;
     private static final List<int[]> OUTBOX_SHARDS = List.of(new int[] {0, 1}, new int[] {2, 3}, new int[] {4, 5});
-    private static final PublisherSettings SETTINGS = new PublisherSettings(50, 200);
+    private static final PublisherSettings SETTINGS = new PublisherSettings(50, 200, List.of("repeated"));
     private static final Duration SETTLE_TIME = Duration.ofSeconds(30);
 
     private final FakeDestination destination = new FakeDestination();
@@ -266,6 +268,22 @@ class PublisherTest {
         cluster.runFor(SETTLE_TIME);
 
         assertThat(publisher.isTakeoverComplete()).isTrue();
+    }
+
+    @ParameterizedTest(name = "claimants={0}")
+    @CsvSource({"other, false", "repeated other, false", "other discarded, false", "other repeated discarded, true"})
+    void startsOnlyIfItMayRepeatOutputOfLastClaimant(String claimants, boolean starts) {
+        Arrays.stream(claimants.split(" ", -1))
+                .forEach(id -> destination.claims.add(new TargetClaim("topic 'scores'", id)));
+        discardedIds = List.of("discarded");
+
+        assertThat(startSingleWorker(1, CheckpointId.INITIAL).isTakeoverComplete())
+                .isEqualTo(starts);
+
+        if (!starts) {
+            assertSingleFailure(true, "worker.repeat-output-of=other");
+            assertThat(destination.progressByStream).isEmpty();
+        }
     }
 
     @Test
@@ -496,7 +514,7 @@ class PublisherTest {
                 assignment.placement());
         node.getTransport().setHandler((senderName, message) -> pageReader.handleResponse((StorageMessage) message));
         return new Publisher(
-                node, assignment, workerIndex, jobDestination, pageReader, SETTINGS, new Publisher.Listener() {
+                node, "job", assignment, workerIndex, jobDestination, pageReader, SETTINGS, new Publisher.Listener() {
                     @Override
                     public void handlePublisherProgress() {}
 

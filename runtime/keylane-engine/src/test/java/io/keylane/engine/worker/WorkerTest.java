@@ -221,7 +221,7 @@ class WorkerTest {
 
     @Test
     void pausesAndRequestsCheckpointWhileOutputIsOverBudget() {
-        var publisher = new PublisherSettings(1 << 20, 10);
+        var publisher = new PublisherSettings(1 << 20, 10, List.of());
         startCluster(1, new WorkerSettings(LIMITS, ClientSettings.DEFAULT, ExchangeSettings.DEFAULT, publisher));
         coordinator.startAttempt(2);
         job.appendRecords(100);

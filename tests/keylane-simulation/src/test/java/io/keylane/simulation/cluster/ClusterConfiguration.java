@@ -116,7 +116,8 @@ public record ClusterConfiguration(
                                 chooseOne(random, 1, 100, LARGE_BYTES), chooseOne(random, 0, 2, 60) * MILLISECOND),
                         new PublisherSettings(
                                 chooseOne(random, 1, 500, LARGE_BYTES),
-                                chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES)))
+                                chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES),
+                                List.of()))
                 .withResources(chooseOne(random, 1, 2, Integer.MAX_VALUE), Long.MAX_VALUE)
                 .withMembership(new MembershipSettings(
                         chooseOne(random, 0, 300, 1000) * MILLISECOND,

@@ -92,7 +92,7 @@ final class ClusterStartCommand implements Runnable {
                         Role.WORKER, workerJvmOptions));
         var cluster = new LocalCluster(Installation.getCurrent(), directory);
         if (savepoint == null && importPaths.isEmpty()) {
-            cluster.startCluster(spec);
+            cluster.startCluster(repeatsOutput ? RepeatedOutput.acceptCurrentClaims(spec) : spec);
         } else {
             startWithState(cluster, spec);
         }

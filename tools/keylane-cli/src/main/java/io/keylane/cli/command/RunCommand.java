@@ -61,6 +61,9 @@ public final class RunCommand implements Runnable {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for all nodes.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
+    boolean repeatsOutput;
+
     @Mixin
     ClassPathOption classPath;
 
@@ -88,6 +91,7 @@ public final class RunCommand implements Runnable {
                 Map.of());
         // The run redirects System.err to its log, but its own failure belongs on the terminal.
         command.commandLine().setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8));
-        new EmbeddedCluster(Installation.getCurrent(), directory).runJob(spec);
+        new EmbeddedCluster(Installation.getCurrent(), directory)
+                .runJob(repeatsOutput ? RepeatedOutput.acceptCurrentClaims(spec) : spec);
     }
 }

@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean replacesJob, boolean repeatsOutput) {
     static final String REPLACE_DESCRIPTION = "Discards the state of an existing job, once the new state is complete.";
     static final String REPEAT_OUTPUT_DESCRIPTION =
-            "Accepts that the results of input after the new state's offsets are published again.";
+            "Accepts that results of another instance of the job are published again.";
 
     void importFiles(List<Path> paths, ImportOptions options) throws IOException {
         try (var source = new ExportFiles(paths, graph, options)) {
-            OutputGuard guard = new ImportGuard(client::describeOutput, graph, source.getHeader(), repeatsOutput);
+            OutputGuard guard =
+                    new ImportGuard(client::describeOutput, jobName, graph, source.getHeader(), repeatsOutput);
             new StateImporter(client, jobName, graph, source, replacesJob, guard).importState();
             System.out.printf("Imported %s into job %s.%n", source.describeCounts(), jobName);
         }

@@ -5,6 +5,7 @@ import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import io.keylane.worker.WorkerConfiguration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,22 @@ public record ClusterSpec(
     public JobGraph buildGraph() {
         return Jobs.buildGraph(
                 jobName, jobArguments, jobClassPath, WorkerConfiguration.showsExceptionMessages(settings));
+    }
+
+    public ClusterSpec withSetting(String name, String value) {
+        Map<String, String> newSettings = new LinkedHashMap<>(settings);
+        newSettings.put(name, value);
+        return new ClusterSpec(
+                jobName,
+                jobArguments,
+                jobClassPath,
+                workerCount,
+                tasksPerWorker,
+                storageNodeCount,
+                basePort,
+                latency,
+                newSettings,
+                jvmOptions);
     }
 
     static void requireAtLeast(String option, int value, int minimum) {

@@ -5,10 +5,11 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
-import io.keylane.api.graph.Operation;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.edit.OutputSuccession;
+import io.keylane.engine.output.ClaimPolicy;
 import io.keylane.engine.output.StreamProgress;
+import io.keylane.engine.worker.PreparedJob;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
@@ -25,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * @param replacedJob describes the job that has the import's name now
  */
 public record ImportGuard(
-        Supplier<OutputResponse> replacedJob, JobGraph graph, ExportHeader header, boolean repeatsOutput)
+        Supplier<OutputResponse> replacedJob,
+        String jobName,
+        JobGraph graph,
+        ExportHeader header,
+        boolean repeatsOutput)
         implements OutputGuard {
 
     @Override
@@ -35,37 +40,72 @@ public record ImportGuard(
             return;
         }
         try {
-            for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
-                write.sink().open();
-            }
+            PreparedJob.openSinks(graph);
             OutputResponse job = replacedJob.get();
-            String rewind = OutputGuard.findRewind(job, graph, header.toPositions());
             CheckpointId checkpoint = parseCheckpoint();
-            String repetition =
-                    repeatsOutput || rewind != null ? rewind : findRepeatedOutput(job, checkpoint, destination);
-            if (!repeatsOutput && repetition != null) {
-                throw OutputGuard.createRefusal(repetition);
-            }
-            boolean acceptsOutput = isFinal && (repeatsOutput || inheritsOutput(job, destination));
-            List<Long> pendingEpochs = header.toPendingOutputEpochs();
-            if (pendingEpochs != null) {
-                requirePublished(destination, Objects.requireNonNullElse(header.jobInstanceId(), ""), pendingEpochs);
-            } else if (isFinal && rewind == null) {
-                requirePublished(destination, job.instanceId(), job.pendingEpochs());
-            }
-            if (isFinal && !job.instanceId().isEmpty()) {
-                String exportedId = header.jobInstanceId();
-                OutputSuccession source = checkpoint == null || exportedId == null
-                        ? null
-                        : new OutputSuccession(destination, exportedId, checkpoint, 0);
-                OutputGuard.recordSuccessor(destination, source, job, instanceId);
-            }
-            if (acceptsOutput) {
-                destination.acceptExistingOutput(instanceId);
-            }
+            String exportedId = header.jobInstanceId();
+            OutputSuccession source = checkpoint == null || exportedId == null
+                    ? null
+                    : new OutputSuccession(destination, exportedId, checkpoint, 0)
+                            .withDiscardedIds(job.discardedInstanceIds());
+            OutputGuard progressGuard = (id, isFinalCheck) -> checkProgress(destination, job, source, id, isFinalCheck);
+            new ClaimGuard(
+                            progressGuard,
+                            () -> job,
+                            jobName,
+                            graph,
+                            source == null ? "" : source.predecessorId(),
+                            repeatsOutput)
+                    .checkOutput(instanceId, isFinal);
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
+    }
+
+    /** {@code source} is the exported job, or null if the header does not name it and its checkpoint. */
+    private void checkProgress(
+            Destination destination,
+            OutputResponse job,
+            @Nullable OutputSuccession source,
+            String instanceId,
+            boolean isFinal) {
+        String rewind = OutputGuard.findRewind(job, graph, header.toPositions());
+        String repetition =
+                repeatsOutput || rewind != null ? rewind : findRepeatedOutput(job, parseCheckpoint(), destination);
+        if (!repeatsOutput && repetition != null) {
+            throw OutputGuard.createRefusal(repetition);
+        }
+        OutputSuccession predecessor =
+                !repeatsOutput && source != null && isDirectPredecessor(source, job, instanceId) ? source : null;
+        if (predecessor != null) {
+            OutputGuard.requireExactContinuation(predecessor, instanceId, false);
+        }
+        boolean acceptsOutput = isFinal && (repeatsOutput || inheritsOutput(job, destination));
+        List<Long> pendingEpochs = header.toPendingOutputEpochs();
+        if (pendingEpochs != null) {
+            requirePublished(destination, Objects.requireNonNullElse(header.jobInstanceId(), ""), pendingEpochs);
+        } else if (isFinal && rewind == null) {
+            requirePublished(destination, job.instanceId(), job.pendingEpochs());
+        }
+        if (isFinal && predecessor != null) {
+            acceptsOutput |= predecessor.hasProgress() && destination.isAdmitted(predecessor.predecessorId());
+            OutputGuard.requireExactContinuation(predecessor, instanceId, true);
+        }
+        if (isFinal && (repeatsOutput || !job.instanceId().isEmpty())) {
+            OutputGuard.recordSuccessor(destination, source, job, instanceId);
+        }
+        if (acceptsOutput) {
+            destination.acceptExistingOutput(instanceId);
+        }
+    }
+
+    /** Returns whether the import continues the exported job instead of {@code job}, so that only the destination knows its progress. */
+    private boolean isDirectPredecessor(OutputSuccession source, OutputResponse job, String instanceId) {
+        return !source.predecessorId().equals(job.instanceId())
+                && (job.checkpoint().equals(CheckpointId.INITIAL)
+                        || new ClaimPolicy(jobName, List.of(instanceId), job.discardedInstanceIds())
+                                .listConflictingIds(source.destination().listClaims(jobName))
+                                .contains(source.predecessorId()));
     }
 
     /**

@@ -6,6 +6,7 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.graph.Operation;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.edit.OutputSuccession;
+import io.keylane.engine.worker.PreparedJob;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
@@ -95,9 +96,7 @@ public interface OutputGuard {
         if (destination == null) {
             return NONE;
         }
-        for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
-            write.sink().open();
-        }
+        PreparedJob.openSinks(graph);
         OutputGuard rewindGuard = forbidRewind(jobSupplier, graph, positions);
         var succession = successionFactory.apply(destination);
         return (instanceId, isFinal) -> {
@@ -106,15 +105,19 @@ public interface OutputGuard {
             OutputSuccession current = succession
                     .withDiscardedIds(job.discardedInstanceIds())
                     .withJobOutput(job.isLogLost() ? "" : job.instanceId(), job.lastOutputEpoch(), job.checkpoint());
-            String untrackedOutput = current.findUntrackedOutput();
-            if (untrackedOutput != null) {
-                throw createRefusal(untrackedOutput);
-            }
-            String conflict = current.findRepeatedOutput(instanceId, isFinal);
-            if (conflict != null) {
-                throw createRefusal(conflict);
-            }
+            requireExactContinuation(current, instanceId, isFinal);
         };
+    }
+
+    /** Refuses unless the predecessor's output ends where that of {@code instanceId} begins. */
+    static void requireExactContinuation(OutputSuccession succession, String instanceId, boolean retiresPredecessor) {
+        String untrackedOutput = succession.findUntrackedOutput();
+        String conflict = untrackedOutput != null
+                ? untrackedOutput
+                : succession.findRepeatedOutput(instanceId, retiresPredecessor);
+        if (conflict != null) {
+            throw createRefusal(conflict);
+        }
     }
 
     /** Records that {@code successorId} continues the output of {@code source} and of {@code replacedJob}, and blocks neither. */

@@ -4,13 +4,14 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
-import io.keylane.api.graph.Operation;
 import io.keylane.engine.edit.OutputSuccession;
+import io.keylane.engine.worker.PreparedJob;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.StateSchema;
+import io.keylane.transfer.load.ClaimGuard;
 import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.StateImporter;
 import java.io.IOException;
@@ -55,7 +56,9 @@ public final class SavepointRestorer {
                     : OutputGuard.continueOutput(client, graph, manifest.sourceOffsets(), successionFactory);
             // Erasures rewrite a listed savepoint, so a refused one must not be listed. None runs beside an unfinished
             // restore.
-            OutputGuard registeringGuard = guard.withExistingOutput(graph)
+            OutputGuard registeringGuard = new ClaimGuard(
+                            guard, client::describeOutput, jobName, graph, manifest.jobInstanceId(), repeatsOutput)
+                    .withExistingOutput(graph)
                     .withFinalAction(() -> registerSavepoint(client, jobName, directory, manifest));
             new StateImporter(client, jobName, graph, source, replacesJob, registeringGuard).importState();
             return manifest;
@@ -80,7 +83,7 @@ public final class SavepointRestorer {
         if (destination == null) {
             return OutputGuard.NONE;
         }
-        graph.getOperations(Operation.Write.class).forEach(write -> write.sink().open());
+        PreparedJob.openSinks(graph);
         return (instanceId, isFinal) -> {
             if (isFinal) {
                 OutputGuard.recordSuccessor(

@@ -14,6 +14,7 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.connector.TargetClaim;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.edit.OutputSuccession;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -259,12 +261,58 @@ class ImportGuardTest {
         job.hasUntrackedOutput = true;
 
         assertThat(catchThrowable(() -> guard.checkOutput(IMPORTED_ID, isFinal)))
-                .hasMessageContainingAll("no progress of the savepoint's job", "--repeat-output");
+                .hasMessageContainingAll("no progress of the original job", "--repeat-output");
         assertThat(job.progress).as("markers of the refused restore").isEmpty();
 
         job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
         assertThat(catchThrowable(() -> guard.checkOutput(IMPORTED_ID, isFinal)))
                 .isNull();
+    }
+
+    @Test
+    void refusesImportIntoOtherClusterIfExportedJobHasLaterOutput() {
+        byte[] progress = new StreamProgress(1, 42, 0).encodeProgress();
+        job.progress.put("original/0", progress);
+
+        assertThat(findRefusal(OutputResponse.NO_JOB, PUBLISHED_EXPORT, false))
+                .hasMessageContainingAll("epoch=41", "--repeat-output");
+        assertThat(job.claims).isEmpty();
+
+        assertThat(findRefusal(OutputResponse.NO_JOB, PUBLISHED_EXPORT, true)).isNull();
+        assertThat(job.claims).extracting(TargetClaim::jobInstanceId).containsExactly(IMPORTED_ID);
+        assertThat(job.progress.get("original/0")).isEqualTo(progress);
+    }
+
+    @ParameterizedTest(name = "replacesJob={0}")
+    @ValueSource(booleans = {false, true})
+    void retiresJobOfOtherClusterThatImportContinuesExactly(boolean replacesJob) {
+        job.claimTargets("job", "original", claims -> {});
+        job.progress.put("original/0", new StreamProgress(1, 41, 0).encodeProgress());
+        OutputResponse replacedJob = replacesJob ? describeJob("other", 0, List.of(), 0) : OutputResponse.NO_JOB;
+
+        assertThat(findRefusal(replacedJob, PUBLISHED_EXPORT, false)).isNull();
+        assertThat(findRefusal(replacedJob, PUBLISHED_EXPORT, false))
+                .as("the repeated command")
+                .isNull();
+
+        assertThat(StreamProgress.decodeProgress(job.progress.get("original/0")).attempt())
+                .isEqualTo(StreamProgress.RETIRED_ATTEMPT);
+        assertThat(job.claims).last().extracting(TargetClaim::jobInstanceId).isEqualTo(IMPORTED_ID);
+        assertThat(job.acceptedIds).contains(IMPORTED_ID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {OFFSETS, PUBLISHED_EXPORT})
+    void refusesTargetThatUnrelatedInstanceHasClaimed(String header) {
+        byte[] progress = new StreamProgress(1, 41, 0).encodeProgress();
+        job.progress.put("original/0", progress);
+        job.claimTargets("job", "original", claims -> {});
+        job.claimTargets("job", "unrelated", claims -> {});
+
+        assertThat(findRefusal(OutputResponse.NO_JOB, header, false))
+                .hasMessageContainingAll("unrelated", "topic 'output'", "--repeat-output");
+        assertThat(job.progress).containsOnly(Map.entry("original/0", progress));
+        assertThat(findRefusal(OutputResponse.NO_JOB, header, true)).isNull();
     }
 
     private String findRestoreConflict(long savepointEpoch, long successorId, boolean isFinal, long... discardedIds) {
@@ -278,7 +326,7 @@ class ImportGuardTest {
     private Throwable findRefusal(OutputResponse replacedJob, String headerFields, boolean repeatsOutput) {
         byte[] json = ("{" + headerFields.replace('\'', '"') + "}").getBytes(UTF_8);
         var guard = new ImportGuard(
-                () -> replacedJob, graph, ExportHeader.parseHeader(json, 0, json.length), repeatsOutput);
+                () -> replacedJob, "job", graph, ExportHeader.parseHeader(json, 0, json.length), repeatsOutput);
         return catchThrowable(() -> guard.checkOutput(new UUID(0, 1).toString(), true));
     }
 
@@ -304,6 +352,7 @@ class ImportGuardTest {
     private static final class CopyJob implements Job, Source<String>, Sink<String>, Destination {
         final Map<String, byte[]> progress = new HashMap<>();
         final List<String> acceptedIds = new ArrayList<>();
+        final List<TargetClaim> claims = new ArrayList<>();
         byte[] uncommittedProgress;
         byte[] lastCertainProgress;
         boolean hasForeignOutput;
@@ -320,13 +369,24 @@ class ImportGuardTest {
         }
 
         @Override
+        public void claimTargets(String jobName, String jobInstanceId, Consumer<List<TargetClaim>> checkClaims) {
+            checkClaims.accept(claims);
+            claims.add(new TargetClaim("topic 'output'", jobInstanceId));
+        }
+
+        @Override
+        public List<TargetClaim> listClaims(String jobName) {
+            return claims;
+        }
+
+        @Override
         public boolean isAdmitted(String jobInstanceId) {
             return !hasForeignOutput;
         }
 
         @Override
         public StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
-            return uncommittedProgress == null
+            return uncommittedProgress == null || !progress.containsKey(jobInstanceId + "/" + streamIndex)
                     ? Destination.super.inspectStream(jobInstanceId, streamIndex)
                     : new StreamSnapshot(uncommittedProgress, false, StreamSnapshot.Overlap.SHARED);
         }

@@ -1,0 +1,131 @@
+package io.keylane.kafka.publish;
+
+import io.keylane.api.connector.TargetClaim;
+import io.keylane.kafka.client.BrokerClient;
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.LogScanner;
+import io.keylane.kafka.client.RetryLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * The claims of one job name on the output topics, in partition 0 of the progress topic. A claim is valid unless another valid one
+ * for its topic was appended between its check and itself, so all readers agree on the winner of a race. Methods block.
+ */
+public final class ClaimLog implements AutoCloseable {
+    private final StreamConfig config;
+    private final String jobName;
+    private final BrokerClient client;
+    private final RetryLoop retries;
+    private final ProgressLog log;
+
+    /** {@code config} is that of the claiming instance's stream 0, which each attempt writes. */
+    public ClaimLog(StreamConfig config, String jobName) {
+        this.config = config;
+        this.jobName = jobName;
+        client = config.clients().openClient();
+        client.watchTopic(config.progressTopic());
+        retries = new RetryLoop(
+                client,
+                "access the claims of the output topics",
+                config.settings().maxBlockMillis());
+        log = new ProgressLog(config.progressTopic(), config.transactionalId());
+    }
+
+    /** See {@link io.keylane.api.connector.Destination#listClaims}. */
+    public List<TargetClaim> listClaims() {
+        return selectClaims(
+                readClaims(config.lookUpEndOffset(retries, log), claim -> true),
+                describeTopics().keySet());
+    }
+
+    /** See {@link io.keylane.api.connector.Destination#claimTargets}. */
+    public void claimTopics(String instanceId, Consumer<List<TargetClaim>> checkClaims) {
+        Map<Uuid, String> unclaimed = describeTopics();
+        Set<Uuid> claimedIds = config.catalog().getClaimedTopicIds(config.transactionalId());
+        unclaimed.keySet().removeAll(claimedIds);
+        while (!unclaimed.isEmpty()) {
+            long endOffset = config.lookUpEndOffset(retries, log);
+            List<ClaimRecord> claims = readClaims(endOffset, claim -> {
+                if (claim.instanceId().equals(instanceId)) {
+                    claimedIds.add(claim.topicId());
+                    unclaimed.remove(claim.topicId());
+                }
+                return !unclaimed.isEmpty();
+            });
+            if (!selectClaims(claims, unclaimed.keySet()).isEmpty()) {
+                ProgressLog.Entry progress = log.findLastEntry(retries, endOffset);
+                claims.removeIf(claim -> progress != null && isTopicWritten(progress, claim.topicId()));
+            }
+            if (!unclaimed.isEmpty()) {
+                checkClaims.accept(selectClaims(claims, unclaimed.keySet()));
+                unclaimed.forEach((topicId, topic) ->
+                        appendClaim(new ClaimRecord(jobName, topic, topicId, instanceId, endOffset)));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private void appendClaim(ClaimRecord claim) {
+        var session = new TransactionSession(client, config.transactionalId(), config.settings());
+        new TransactionCommitter(client, session, log, config)
+                .appendRecord(claim.encodeRecord(), claim.checkedOffset());
+    }
+
+    /** Releases before 0.4.0 published without claims. Progress of version 1 names no topic, so it counts for each. */
+    private static boolean isTopicWritten(ProgressLog.Entry progress, Uuid topicId) {
+        return ProgressRecord.isVersion1(progress.value())
+                || ProgressRecord.decodeRecord(progress.value()).topics().stream()
+                        .anyMatch(topic -> topic.id().equals(topicId) && !topic.isFormer());
+    }
+
+    /** Returns the names of the output topics by their current ids. */
+    private Map<Uuid, String> describeTopics() {
+        Map<Uuid, String> namesById = new LinkedHashMap<>();
+        for (String name : config.topics()) {
+            namesById.put(
+                    ClusterAdmin.forOutputTopics(retries).describeTopic(name).id(), name);
+        }
+        return namesById;
+    }
+
+    /** Returns the job name's valid claims in order, up to {@code endOffset} or the first for which {@code visitor} returns false. */
+    private List<ClaimRecord> readClaims(long endOffset, Predicate<ClaimRecord> visitor) {
+        List<ClaimRecord> claims = new ArrayList<>();
+        Map<Uuid, Long> lastOffsetsByTopicId = new LinkedHashMap<>();
+        LogScanner.scanBatches(retries, log.getPartition(), 0, endOffset, batch -> {
+            if (batch.isTransactional()) {
+                return true;
+            }
+            for (var record : batch) {
+                ClaimRecord claim = ClaimRecord.decodeRecord(jobName, record.key(), record.value());
+                if (claim != null && lastOffsetsByTopicId.getOrDefault(claim.topicId(), -1L) < claim.checkedOffset()) {
+                    lastOffsetsByTopicId.put(claim.topicId(), record.offset());
+                    claims.add(claim);
+                    if (!visitor.test(claim)) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        });
+        return claims;
+    }
+
+    private static List<TargetClaim> selectClaims(List<ClaimRecord> claims, Set<Uuid> topicIds) {
+        return claims.stream()
+                .filter(claim -> topicIds.contains(claim.topicId()))
+                .map(claim -> new TargetClaim("topic '%s'".formatted(claim.topic()), claim.instanceId()))
+                .toList();
+    }
+}
