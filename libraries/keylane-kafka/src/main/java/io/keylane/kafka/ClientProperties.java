@@ -24,11 +24,6 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
             "-1",
             "send.buffer.bytes",
             "-1",
-            // With 10 s, one unreachable bootstrap server would use up the timeout of a whole request.
-            "socket.connection.setup.timeout.ms",
-            "1000",
-            "socket.connection.setup.timeout.max.ms",
-            "3000",
             // Below transaction.timeout.ms, so that a transaction survives a request without a response.
             "request.timeout.ms",
             "10000",

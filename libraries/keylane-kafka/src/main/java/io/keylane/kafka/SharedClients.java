@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import io.keylane.kafka.client.ClientConfig;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.kafka.client.BrokerClient;
@@ -32,13 +33,13 @@ final class SharedClients {
 
     private SharedClients(ClientProperties properties) {
         this.properties = properties;
-        var adminConfig = new AdminClientConfig(properties.createAdminConfig());
+        var adminConfig = new ClientConfig(new AdminClientConfig(properties.createAdminConfig()), properties.createAdminConfig());
         consumerConfig = new ConsumerConfig(properties.createConsumerConfig());
         producerConfig = new ProducerConfig(properties.createProducerConfig());
         monitor = new ClusterMonitor(adminConfig);
         admins = new ClientPool(adminConfig, monitor);
-        consumers = new ClientPool(consumerConfig, monitor);
-        producers = new ClientPool(producerConfig, monitor);
+        consumers = new ClientPool(new ClientConfig(consumerConfig, properties.createConsumerConfig()), monitor);
+        producers = new ClientPool(new ClientConfig(producerConfig, properties.createProducerConfig()), monitor);
     }
 
     static SharedClients forProperties(ClientProperties properties) {
@@ -62,7 +63,8 @@ final class SharedClients {
             while (cause.getCause() != null && cause.getCause().getMessage() != null) {
                 cause = cause.getCause();
             }
-            throw new ConnectorException("Cannot %s: %s".formatted(operation, cause.getMessage()), exception);
+            String reason = (cause instanceof ClassNotFoundException ? "the class path lacks " : "") + cause.getMessage();
+            throw new ConnectorException("Cannot %s: %s".formatted(operation, reason), exception);
         }
     }
 }

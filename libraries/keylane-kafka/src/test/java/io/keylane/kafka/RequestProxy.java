@@ -1,5 +1,15 @@
 package io.keylane.kafka;
 
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.AbstractResponse;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToLongFunction;
+import java.util.function.Consumer;
+import java.util.Queue;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,7 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** Forwards Kafka connections to a loopback port, and can hold back one request. */
+/** Forwards Kafka connections to a loopback port, and can delay requests, hold one back and change responses. */
 final class RequestProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final AtomicReference<CompletableFuture<HeldRequest>> interception = new AtomicReference<>();
@@ -24,6 +34,9 @@ final class RequestProxy implements AutoCloseable {
     private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
     private final int brokerPort;
     private volatile int targetPort;
+    private volatile ToLongFunction<ApiKeys> getDelayMillis = apiKey -> 0;
+    private volatile Consumer<AbstractResponse> responseEditor;
+    private volatile String editedClientId;
     private volatile boolean isReachable = true;
     private volatile Predicate<byte[]> isHeldFrame = frame -> false;
 
@@ -71,6 +84,20 @@ final class RequestProxy implements AutoCloseable {
         }
     }
 
+    void setRequestDelay(ToLongFunction<ApiKeys> delayMillis) {
+        getDelayMillis = delayMillis;
+    }
+
+    /** {@code editor} sees each response to {@code clientId} first, and may change its data. Null removes it. */
+    void setResponseEditor(String clientId, Consumer<AbstractResponse> editor) {
+        editedClientId = clientId;
+        responseEditor = editor;
+    }
+
+    int getAcceptedConnectionCount() {
+        return clients.size();
+    }
+
     int getRequestCount() {
         return requestCount.get();
     }
@@ -96,15 +123,23 @@ final class RequestProxy implements AutoCloseable {
     private void forwardRequests(Socket client) throws IOException {
         try (client;
                 Socket broker = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+            client.setTcpNoDelay(true);
+            Queue<byte[]> unansweredFrames = new ConcurrentLinkedQueue<>();
             startThread(() -> {
                 try (client) {
-                    broker.getInputStream().transferTo(client.getOutputStream());
+                    while (true) {
+                        byte[] response = readFrame(broker);
+                        client.getOutputStream().write(editResponse(unansweredFrames.remove(), response));
+                    }
                 }
             });
             for (byte[] frame = readFrame(client); isReachable; frame = readFrame(client)) {
                 requestCount.incrementAndGet();
                 CompletableFuture<HeldRequest> future = isHeldFrame.test(frame) ? interception.getAndSet(null) : null;
                 if (future == null) {
+                    ApiKeys apiKey = ApiKeys.forId(ByteBuffer.wrap(frame).getShort(Integer.BYTES));
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(getDelayMillis.applyAsLong(apiKey)));
+                    unansweredFrames.add(frame);
                     broker.getOutputStream().write(frame);
                 } else {
                     future.complete(new HeldRequest(frame, client, brokerPort));
@@ -116,6 +151,21 @@ final class RequestProxy implements AutoCloseable {
                 }
             }
         }
+    }
+
+    private byte[] editResponse(byte[] requestFrame, byte[] responseFrame) {
+        Consumer<AbstractResponse> editor = responseEditor;
+        if (editor == null) {
+            return responseFrame;
+        }
+        RequestHeader header = RequestHeader.parse(ByteBuffer.wrap(requestFrame).position(Integer.BYTES));
+        var response = AbstractResponse.parseResponse(ByteBuffer.wrap(responseFrame).position(Integer.BYTES), header);
+        if (header.clientId().equals(editedClientId)) {
+ editor.accept(response);
+}
+        ResponseHeader responseHeader = header.toResponseHeader();
+        ByteBuffer bytes = RequestUtils.serialize(responseHeader.data(), responseHeader.headerVersion(), response.data(), header.apiVersion());
+        return ByteBuffer.allocate(Integer.BYTES + bytes.remaining()).putInt(bytes.remaining()).put(bytes).array();
     }
 
     private static byte[] readFrame(Socket socket) throws IOException {

@@ -57,6 +57,17 @@ class RedactedExceptionTest {
     }
 
     @Test
+    void namesMissingClassUnlessUserCodeHasLookedItUp() {
+        var lookupFailure = new ClassNotFoundException("org.example.Missing");
+        var failure = new ConnectorException(
+                "Cannot log in: org.example.Missing", new NoClassDefFoundError("org/example/Missing").initCause(lookupFailure));
+        failure.setStackTrace(new StackTraceElement[] {new StackTraceElement("io.keylane.kafka.Client", "open", "", 1)});
+
+        assertThat(RedactedException.describeConnectorFailure(failure)).isEqualTo(failure.getMessage());
+        assertThat(RedactedException.describeException(lookupFailure)).doesNotContain("org.example");
+    }
+
+    @Test
     void limitsLengthOfFailureWithoutSplittingACharacter() {
         for (String prefix : new String[] {"", "a"}) {
             String message = OperatorException.describeFailure(new ConnectorException(

@@ -146,6 +146,13 @@ class DeploymentIT {
         }
     }
 
+    @Test
+    void shipsLibrariesOfKafkaOauthLogin() {
+        assertThat(Installation.getCurrent().homeDirectory().resolve("lib"))
+                .isDirectoryContaining("glob:**/jose4j-*.jar")
+                .isDirectoryContaining("glob:**/jackson-databind-*.jar");
+    }
+
     private void decommissionNode(List<?> target) throws IOException {
         startNode("storage", 3, target);
         Keylane.waitUntil(

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: one thread. Any thread may call {@link #wakeUp}.
  */
 public final class BatchConsumer {
-    /** The first version with topic ids, of Kafka 3.1. */
-    private static final short MIN_FETCH_VERSION = 13;
-
     static final long CONFIRMATION_INTERVAL_MILLIS = 200;
 
     /** Each consecutive refusal adds up to this time to the broker's throttle time. */
@@ -50,6 +47,7 @@ public final class BatchConsumer {
     private final Uuid topicId;
     private final Set<FetchPosition> positions = new LinkedHashSet<>();
     private final Map<Integer, Fetch> fetchesByNodeId = new HashMap<>();
+    private final Map<Integer, FetchSession> sessionsByNodeId = new HashMap<>();
     private final GrowthMonitor growthMonitor;
     private final EndOffsetRequests endOffsetRequests;
     private final Map<FetchTarget, EndOffsetSampler> samplersByTarget = new HashMap<>();
@@ -163,11 +161,11 @@ public final class BatchConsumer {
 
         positionsByNode.forEach((node, nodePositions) -> fetchesByNodeId.put(
                 node.id(),
-                new Fetch(client.startCall(node, createRequest(view, nodePositions, nowMillis)), nodePositions)));
+                new Fetch(client.startCall(node, createRequest(node, view, nodePositions, nowMillis)), nodePositions)));
         return delayMillis;
     }
 
-    private FetchRequest.Builder createRequest(ClusterView view, List<FetchPosition> nodePositions, long nowMillis) {
+    private FetchRequest.Builder createRequest(Node node, ClusterView view, List<FetchPosition> nodePositions, long nowMillis) {
         Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
         int maxPartitionBytes = config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
         boolean acceptsReferral = true;
@@ -184,22 +182,27 @@ public final class BatchConsumer {
         }
         // Only the first partition with records gets a batch that exceeds its limit.
         partitions.putAll(probes);
-        return new FetchRequest.Builder(
-                        MIN_FETCH_VERSION,
+        int requestMinBytes = minBytes;
+        return getSession(node).beginFetch(partitions, changed -> new FetchRequest.Builder(
+                        FetchSession.MIN_VERSION,
                         ApiKeys.FETCH.latestVersion(),
                         FetchRequest.CONSUMER_REPLICA_ID,
                         /* replicaEpoch= */ -1,
                         config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
-                        minBytes,
-                        partitions)
+                        requestMinBytes,
+                        changed))
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
                 .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
                 .rackId(acceptsReferral ? config.getString(ConsumerConfig.CLIENT_RACK_CONFIG) : "");
     }
 
+    private FetchSession getSession(Node node) {
+        return sessionsByNodeId.computeIfAbsent(node.id(), FetchSession::new);
+    }
+
     private void completeFetch(Fetch fetch) {
-        Map<Integer, FetchResponseData.PartitionData> dataByPartition = new HashMap<>();
         FetchResponse response = fetch.call.getResponse(FetchResponse.class);
+        var dataByPartition = getSession(fetch.call.getNode()).readResponse(response);
         if (response != null
                 && response.throttleTimeMs() > 0
                 && response.data().responses().isEmpty()) {
@@ -207,11 +210,6 @@ public final class BatchConsumer {
             return;
         }
         refusalCountsByNodeId.remove(fetch.call.getNode().id());
-        if (response != null) {
-            for (var topicResponse : response.data().responses()) {
-                topicResponse.partitions().forEach(data -> dataByPartition.put(data.partitionIndex(), data));
-            }
-        }
         for (FetchPosition position : fetch.positions) {
             deliverRecords(position, dataByPartition.get(position.getPartition().partition()));
         }

@@ -1,5 +1,7 @@
 package io.keylane.kafka.client;
 
+import java.util.Collection;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -11,11 +13,17 @@ import org.jspecify.annotations.Nullable;
 public final class BrokerCall {
     private final Node node;
     private final AbstractRequest.Builder<?> request;
+    private final Consumer<AbstractResponse> responseListener;
     private @Nullable ClientResponse response;
     private @Nullable KafkaException refusal;
     private boolean isDone;
 
     BrokerCall(Node node, AbstractRequest.Builder<?> request) {
+        this(node, request, response -> {});
+    }
+
+    BrokerCall(Node node, AbstractRequest.Builder<?> request, Consumer<AbstractResponse> responseListener) {
+        this.responseListener = responseListener;
         this.node = node;
         this.request = request;
     }
@@ -30,6 +38,11 @@ public final class BrokerCall {
 
     public boolean isDone() {
         return isDone;
+    }
+
+    /** Returns whether there are {@code candidates}, and this call's node is none of them. */
+    boolean isReplacedBy(Collection<Node> candidates) {
+        return !candidates.isEmpty() && !candidates.contains(node);
     }
 
     boolean hasResponse() {
@@ -50,6 +63,9 @@ public final class BrokerCall {
     void completeCall(@Nullable ClientResponse clientResponse) {
         response = clientResponse;
         isDone = true;
+        if (clientResponse != null && clientResponse.hasResponse()) {
+            responseListener.accept(clientResponse.responseBody());
+        }
     }
 
     /** Returns null if the call ended without a response; the broker may have executed it nevertheless. */

@@ -50,6 +50,10 @@ public final class BrokerClient implements AutoCloseable {
         return monitor.getView();
     }
 
+    public BrokerLatency getLatency() {
+        return monitor.getLatency();
+    }
+
     void requestMetadata() {
         monitor.requestUpdate();
     }
@@ -62,7 +66,7 @@ public final class BrokerClient implements AutoCloseable {
     /** Queues {@code request} until there is a connection to {@code node}. */
     public BrokerCall startCall(Node node, AbstractRequest.Builder<?> request) {
         requireActive();
-        return connections.startCall(node, request);
+        return connections.startCall(new BrokerCall(node, request, response -> LeaderHint.readHints(response, monitor::addLeaderHint)));
     }
 
     /** Returns {@code node} under an id with a connection of its own. A broker serves one request per connection at a time. */
@@ -87,7 +91,12 @@ public final class BrokerClient implements AutoCloseable {
         }
         Map<Integer, Node> brokers = getView().brokers();
         boolean hasEndedCall = connections.abandonCalls(node -> !brokers.containsKey(node.id()));
+        connections.disconnectNodes(node -> hasOtherAddress(node, brokers.getOrDefault(node.id(), node)));
         connections.pollConnections(hasEndedCall ? 0 : Math.min(timeoutMillis, MAX_POLL_MILLIS));
+    }
+
+    private static boolean hasOtherAddress(Node first, Node second) {
+        return first.port() != second.port() || !first.host().equals(second.host());
     }
 
     /** Starts to send the queued calls, without waiting. */

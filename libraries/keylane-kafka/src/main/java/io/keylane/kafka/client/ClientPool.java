@@ -7,11 +7,11 @@ import org.apache.kafka.common.config.AbstractConfig;
 public final class ClientPool {
     private static final int MAX_IDLE_CLIENT_COUNT = 6;
 
-    private final AbstractConfig config;
+    private final ClientConfig config;
     private final ClusterMonitor monitor;
     private final ArrayDeque<BrokerConnections> idleConnections = new ArrayDeque<>();
 
-    public ClientPool(AbstractConfig config, ClusterMonitor monitor) {
+    public ClientPool(ClientConfig config, ClusterMonitor monitor) {
         this.config = config;
         this.monitor = monitor;
     }
@@ -19,9 +19,9 @@ public final class ClientPool {
     /** Performs no network I/O. */
     public synchronized BrokerClient openClient() {
         BrokerConnections connections = idleConnections.isEmpty()
-                ? new BrokerConnections(config, monitor.getIdentity())
+                ? new BrokerConnections(config, monitor.getContext())
                 : idleConnections.pop();
-        return new BrokerClient(config, monitor, connections, () -> releaseConnections(connections));
+        return new BrokerClient(config.values, monitor, connections, () -> releaseConnections(connections));
     }
 
     private synchronized void releaseConnections(BrokerConnections connections) {

@@ -95,7 +95,7 @@ public final class ClusterAdmin {
             if (view.responsiveBrokers().isEmpty() || (topic == null && error == null)) {
                 startMillis = retries.getElapsedMillis();
             } else if ((topic != null && isExpected.test(topic))
-                    || retries.getElapsedMillis() - startMillis > PROPAGATION_TIMEOUT_MILLIS) {
+                    || retries.getElapsedMillis() - startMillis > PROPAGATION_TIMEOUT_MILLIS + 2 * client.getLatency().responseMillis()) {
                 return topic;
             } else if (error != null) {
                 retries.recordError(error, "topic '%s': %s".formatted(name, error.message()));
@@ -110,28 +110,29 @@ public final class ClusterAdmin {
      * @throws KafkaException if a broker lacks the topic or has another id for it
      */
     public void requireTopicId(String name, Uuid topicId) {
-        while (!requireTopicId(name, topicId, client.getView().responsiveBrokers())) {
+        while (!requireTopicId(name, topicId, ClusterView::responsiveBrokers)) {
             retries.waitBeforeRetry();
         }
     }
 
     /** Like {@link #requireTopicId(String, Uuid)}, but returns only once the leaders of {@code partitions}, which have one topic, have confirmed the id. */
     public void confirmTopicId(List<TopicPartition> partitions, Uuid topicId) {
-        for (; ; retries.waitBeforeRetry()) {
-            ClusterView view = client.getView();
-            Set<Node> leaders = partitions.stream()
-                    .flatMap(partition -> Stream.ofNullable(view.findLeader(partition)))
-                    .collect(Collectors.toSet());
-            if (requireTopicId(
-                    partitions.get(0).topic(), topicId, leaders.isEmpty() ? view.responsiveBrokers() : leaders)) {
-                return;
-            }
+        while (!requireTopicId(partitions.get(0).topic(), topicId, view -> selectLeaders(view, partitions))) {
             client.requestMetadata();
+            retries.waitBeforeRetry();
         }
     }
 
-    /** Returns whether {@code nodes} is not empty, and each has answered with {@code topicId}. */
-    private boolean requireTopicId(String name, Uuid topicId, Collection<Node> nodes) {
+    private static Collection<Node> selectLeaders(ClusterView view, List<TopicPartition> partitions) {
+        Set<Node> leaders = partitions.stream()
+                .flatMap(partition -> Stream.ofNullable(view.findLeader(partition)))
+                .collect(Collectors.toSet());
+        return leaders.isEmpty() ? view.responsiveBrokers() : leaders;
+    }
+
+    /** Returns whether any node is selected, and each has answered with {@code topicId}. A call ends early only if other nodes replace its own. */
+    private boolean requireTopicId(String name, Uuid topicId, Function<ClusterView, Collection<Node>> selectNodes) {
+        Collection<Node> nodes = selectNodes.apply(client.getView());
         boolean isConfirmed = !nodes.isEmpty();
         List<BrokerCall> calls = nodes.stream()
                 .map(node -> client.startCall(
@@ -139,8 +140,7 @@ public final class ClusterAdmin {
                 .toList();
         for (BrokerCall call : calls) {
             MetadataResponse response =
-                    retries.awaitResponse(call, MetadataResponse.class, view -> !view.responsiveBrokers()
-                            .contains(call.getNode()));
+                    retries.awaitResponse(call, MetadataResponse.class, view -> call.isReplacedBy(selectNodes.apply(view)));
             var topic = response == null ? null : response.data().topics().find(name);
             Errors error = topic == null ? null : Errors.forCode(topic.errorCode());
             if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION
@@ -212,8 +212,7 @@ public final class ClusterAdmin {
             List<Long> values = new ArrayList<>();
             for (BrokerCall call : calls) {
                 var response =
-                        retries.awaitResponse(call, DescribeConfigsResponse.class, view -> !view.responsiveBrokers()
-                                .contains(call.getNode()));
+                        retries.awaitResponse(call, DescribeConfigsResponse.class, view -> call.isReplacedBy(view.responsiveBrokers()));
                 if (response != null) {
                     var entries = response.data().results().get(0).configs();
                     values.add(

@@ -51,6 +51,30 @@ final class ClusterMetadata {
         }
     }
 
+    /** Ignores a hint that is not newer, or whose topic id or broker is unknown. */
+    void addLeaderHint(LeaderHint hint) {
+        topics.replaceAll((name, topic) -> {
+            if (!topic.id().equals(hint.topicId())
+                    || !activeIds.contains(hint.leaderId())
+                    || hint.partition() >= topic.partitions().size()
+                    || hint.leaderEpoch() <= topic.partitions().get(hint.partition()).leaderEpoch()) {
+                return topic;
+            }
+            var partitions = topic.partitions().toArray(ClusterView.Partition[]::new);
+            ClusterView.Partition known = partitions[hint.partition()];
+            partitions[hint.partition()] = new ClusterView.Partition(
+                    hint.leaderId(), hint.leaderEpoch(), known.replicas(), known.inSyncReplicas());
+            return new ClusterView.Topic(topic.id(), List.of(partitions));
+        });
+    }
+
+    /** Keeps the topics, so that no leader epoch decreases. */
+    void clearBrokers() {
+        nodesById.clear();
+        listedIdsByBroker.clear();
+        activeIds = Set.of();
+    }
+
     ClusterView createView(Set<Integer> responsiveIds) {
         Map<Integer, Integer> voteCounts = new HashMap<>();
         for (int voterId : responsiveIds) {

@@ -1,5 +1,7 @@
 package io.keylane.kafka.client;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,18 +23,22 @@ public final class ClusterMonitor {
     private static final long URGENT_ROUND_INTERVAL_MILLIS = 50;
     private static final int MAX_UNUSED_ROUND_COUNT = 40;
 
-    private final AbstractConfig config;
-    private final ClusterIdentity identity = new ClusterIdentity();
+    private final ClientConfig config;
+    private final BootstrapServers bootstrapServers;
+    private final Queue<LeaderHint> leaderHints = new ConcurrentLinkedQueue<>();
+    private final ClusterContext context = new ClusterContext();
     private final Set<String> topics = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isRunning = new AtomicBoolean();
     private final AtomicInteger unusedRoundCount = new AtomicInteger();
     private volatile ClusterView view = ClusterView.EMPTY;
+    private volatile BrokerLatency latency = BrokerLatency.ZERO;
     private volatile String outage = "";
     private volatile @Nullable RuntimeException failure;
     private volatile boolean isUpdateRequested;
     private volatile Runnable wakeThread = () -> {};
 
-    public ClusterMonitor(AbstractConfig config) {
+    public ClusterMonitor(ClientConfig config) {
+        bootstrapServers = new BootstrapServers(config.values);
         this.config = config;
     }
 
@@ -64,8 +70,17 @@ public final class ClusterMonitor {
         return outage;
     }
 
-    ClusterIdentity getIdentity() {
-        return identity;
+    ClusterContext getContext() {
+        return context;
+    }
+
+    BrokerLatency getLatency() {
+        return latency;
+    }
+
+    void addLeaderHint(LeaderHint hint) {
+        leaderHints.add(hint);
+        wakeThread.run();
     }
 
     void requestUpdate() {
@@ -87,12 +102,12 @@ public final class ClusterMonitor {
     private void runMonitor() {
         try {
             while (unusedRoundCount.incrementAndGet() < MAX_UNUSED_ROUND_COUNT) {
-                try (var connections = new BrokerConnections(config, identity, false)) {
+                try (var connections = new BrokerConnections(config, context, false)) {
                     wakeThread = connections::wakeUp;
                     runRounds(connections);
                 } catch (RuntimeException exception) {
                     failure = exception;
-                    outage = MetadataPoller.describeOutage(String.join(",", getBootstrapServers())) + ": "
+                    outage = MetadataPoller.describeOutage(bootstrapServers.formatAddresses()) + ": "
                             + exception.getMessage();
                     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ROUND_INTERVAL_MILLIS));
                 }
@@ -106,7 +121,7 @@ public final class ClusterMonitor {
     }
 
     private void runRounds(BrokerConnections connections) {
-        var poller = new MetadataPoller(connections, getBootstrapServers());
+        var poller = new MetadataPoller(connections, context, bootstrapServers);
         long roundMillis = BrokerClient.getMonotonicMillis() - ROUND_INTERVAL_MILLIS;
         while (unusedRoundCount.get() < MAX_UNUSED_ROUND_COUNT) {
             long nowMillis = BrokerClient.getMonotonicMillis();
@@ -122,19 +137,17 @@ public final class ClusterMonitor {
             connections.pollConnections(Math.max(0, delayMillis));
             // A pause of this process is not an outage of the brokers.
             poller.advanceClock(Math.min(BrokerClient.getMonotonicMillis() - nowMillis, ROUND_INTERVAL_MILLIS));
-            boolean hasResponse = poller.collectResponses();
-            poller.checkAuthentication();
-            if (hasResponse) {
-                failure = null;
+            boolean hasChanged = poller.collectResponses();
+            for (LeaderHint hint = leaderHints.poll(); hint != null; hint = leaderHints.poll()) {
+                poller.addLeaderHint(hint);
+                hasChanged = true;
             }
-            if (hasResponse || delayMillis <= 0) {
+            failure = poller.findAuthenticationFailure();
+            if (hasChanged || failure != null || delayMillis <= 0) {
+                latency = poller.getLatency();
                 view = poller.createView();
                 outage = poller.findOutage(view);
             }
         }
-    }
-
-    private List<String> getBootstrapServers() {
-        return config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
     }
 }

@@ -27,7 +27,7 @@ public final class CoordinatorClient {
     public <T extends AbstractResponse> T callCoordinator(
             RetryLoop retries, AbstractRequest.Builder<?> request, Class<T> responseType) {
         for (; ; retries.waitBeforeRetry()) {
-            Node node = coordinator == null ? findCoordinator(retries) : coordinator;
+            Node node = coordinator == null ? findCoordinator(retries) : findBroker(retries, coordinator.id());
             coordinator = null;
             T response = node == null ? null : retries.callBroker(node, request, responseType);
             if (response != null) {
@@ -54,6 +54,10 @@ public final class CoordinatorClient {
             retries.recordError(Errors.forCode(result.errorCode()), null);
             return null;
         }
-        return new Node(result.nodeId(), result.host(), result.port());
+        return findBroker(retries, result.nodeId());
+    }
+
+    private static @Nullable Node findBroker(RetryLoop retries, int nodeId) {
+        return retries.getClient().getView().brokers().get(nodeId);
     }
 }

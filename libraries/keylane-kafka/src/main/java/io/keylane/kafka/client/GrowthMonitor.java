@@ -1,5 +1,7 @@
 package io.keylane.kafka.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -21,6 +23,7 @@ final class GrowthMonitor {
     private final BrokerClient client;
     private final String topic;
     private final List<HeldRecords> unchecked = new ArrayList<>();
+    private final Map<Integer, BrokerCall> lastCallsByBrokerId = new HashMap<>();
     private @Nullable Check check;
 
     /** A lower bound. */
@@ -56,7 +59,7 @@ final class GrowthMonitor {
             completeCheck(running);
         }
         if (check == null && !unchecked.isEmpty()) {
-            var query = new PartitionCountCheck(client, new TopicPartition(topic, partitionCount), nowMillis);
+            var query = new PartitionCountCheck(client, new TopicPartition(topic, partitionCount), lastCallsByBrokerId, nowMillis);
             check = new Check(List.copyOf(unchecked), partitionCount, query);
             unchecked.clear();
             query.pollCompletion(nowMillis);

@@ -1,5 +1,7 @@
 package io.keylane.kafka.client;
 
+import org.apache.kafka.common.protocol.Errors;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,41 +27,27 @@ final class MetadataPoller {
     private static final long RESPONSE_TIMEOUT_MILLIS = 1000;
     private static final long OUTAGE_TIMEOUT_MILLIS = 2000;
 
-    /** A broker whose request quota is exceeded is asked again after this multiple of its throttle time, so that fetches get the quota. */
-    private static final int THROTTLE_FACTOR = 5;
-
-    private static final class Probe {
-        @Nullable
-        BrokerCall call;
-
-        @Nullable
-        KafkaException refusal;
-
-        boolean hasLastCallSucceeded;
-        boolean hasCompletedCall;
-
-        /** The time of the first call after the last response, or {@link Long#MAX_VALUE}. */
-        long unansweredMillis = Long.MAX_VALUE;
-
-        long nextCallMillis;
-    }
-
     private final BrokerConnections connections;
-    private final List<String> bootstrapServers;
+    private final ClusterContext context;
+    private final BootstrapServers bootstrapServers;
     private final ClusterMetadata metadata = new ClusterMetadata();
 
     /** Bootstrap servers have negative ids. */
-    private final Map<Integer, Probe> probesByNodeId = new HashMap<>();
+    private final Map<Integer, BrokerProbe> probesByNodeId = new HashMap<>();
 
     /** The time at which each partition without a leader was first seen so. */
     private final Map<TopicPartition, Long> leaderLossMillis = new HashMap<>();
 
+    /** The last round in which each broker has described the topics. */
+    private final Map<Integer, Long> describingRoundsByNodeId = new HashMap<>();
+
     private long nowMillis;
     private long lastBrokerResponseMillis;
-    private int roundCount;
+    private long roundCount;
     private boolean hasProbedAllBrokers;
 
-    MetadataPoller(BrokerConnections connections, List<String> bootstrapServers) {
+    MetadataPoller(BrokerConnections connections, ClusterContext context, BootstrapServers bootstrapServers) {
+        this.context = context;
         this.connections = connections;
         this.bootstrapServers = bootstrapServers;
     }
@@ -74,72 +62,70 @@ final class MetadataPoller {
 
     void startRound(List<String> topics) {
         List<Node> responsiveNodes = listResponsiveNodes();
-        Node describingNode = responsiveNodes.isEmpty()
-                ? null
-                : responsiveNodes.get(Math.floorMod(roundCount++, responsiveNodes.size()));
+        Node describingNode = responsiveNodes.stream()
+                .filter(node -> getProbe(node).canStartCall(nowMillis))
+                .min(Comparator.comparing(node -> describingRoundsByNodeId.getOrDefault(node.id(), 0L)))
+                .orElse(null);
+        if (describingNode != null) {
+            describingRoundsByNodeId.put(describingNode.id(), ++roundCount);
+        }
         Set<Integer> nodeIds = new HashSet<>();
         for (Node node : metadata.getNodes()) {
             nodeIds.add(node.id());
-            startProbe(node, describingNode == null || node.equals(describingNode) ? topics : List.of());
+            startProbe(node, responsiveNodes.isEmpty() || node.equals(describingNode) ? topics : List.of());
         }
         probesByNodeId.keySet().removeIf(id -> id >= 0 && !nodeIds.contains(id));
-        for (int index = 0; responsiveNodes.isEmpty() && index < bootstrapServers.size(); index++) {
-            String address = bootstrapServers.get(index);
-            String host = Utils.getHost(address);
-            Integer port = Utils.getPort(address);
-            if (host == null || port == null) {
-                throw new ConfigException(
-                        "bootstrapServers has the address '%s', expected HOST:PORT".formatted(address));
-            }
-            startProbe(new Node(-1 - index, host, port), List.of());
+        if (responsiveNodes.isEmpty()) {
+            bootstrapServers.resolveNodes().forEach(node -> startProbe(node, List.of()));
+        } else {
+            probesByNodeId.entrySet().removeIf(entry -> entry.getKey() < 0 && entry.getValue().canStartCall(nowMillis));
         }
     }
 
-    /** Returns whether there was any response. */
+    /** Returns whether the metadata may have changed. */
     boolean collectResponses() {
         boolean hasResponse = false;
-        for (Map.Entry<Integer, Probe> entry : probesByNodeId.entrySet()) {
-            Probe probe = entry.getValue();
-            if (probe.call != null && probe.call.isDone()) {
-                MetadataResponse response = probe.call.getResponse(MetadataResponse.class);
-                probe.refusal = probe.call.findRefusal();
-                probe.call = null;
-                probe.hasCompletedCall = true;
-                probe.hasLastCallSucceeded = response != null;
-                if (response != null) {
-                    hasResponse = true;
-                    probe.unansweredMillis = Long.MAX_VALUE;
-                    probe.nextCallMillis = nowMillis + (long) THROTTLE_FACTOR * response.throttleTimeMs();
-                    if (entry.getKey() >= 0) {
-                        lastBrokerResponseMillis = Math.max(lastBrokerResponseMillis, probe.nextCallMillis);
-                    }
-                    metadata.addResponse(entry.getKey(), response);
+        for (Map.Entry<Integer, BrokerProbe> entry : probesByNodeId.entrySet()) {
+            MetadataResponse response = entry.getValue().pollResponse(nowMillis);
+            if (response != null && response.topLevelError() == Errors.REBOOTSTRAP_REQUIRED) {
+                restartBootstrap();
+                return true;
+            } else if (response != null && BrokerProbe.isUsable(response)) {
+                hasResponse = true;
+                if (entry.getKey() >= 0) {
+                    lastBrokerResponseMillis = Math.max(lastBrokerResponseMillis, entry.getValue().getNextCallMillis());
                 }
+                metadata.addResponse(entry.getKey(), response);
             }
         }
         return hasResponse;
     }
 
-    /** @throws AuthenticationException if a broker has refused this client, and all have had time to answer without success */
-    void checkAuthentication() {
-        List<Probe> probes = metadata.getNodes().isEmpty()
+    void addLeaderHint(LeaderHint hint) {
+        metadata.addLeaderHint(hint);
+    }
+
+    /** Returns that of the slowest broker that answers. */
+    BrokerLatency getLatency() {
+        return probesByNodeId.values().stream().map(BrokerProbe::getLatency).reduce(BrokerLatency.ZERO, BrokerLatency::mergeMaxima);
+    }
+
+    /** Returns null unless a broker has refused this client, and all have had time to answer without success. */
+    @Nullable KafkaException findAuthenticationFailure() {
+        List<BrokerProbe> probes = metadata.getNodes().isEmpty()
                 ? List.copyOf(probesByNodeId.values())
                 : metadata.getNodes().stream().map(this::getProbe).toList();
-        boolean hasNoUsableBroker = probes.stream()
-                .allMatch(probe -> !probe.hasLastCallSucceeded
-                        && (probe.hasCompletedCall || nowMillis - probe.unansweredMillis >= RESPONSE_TIMEOUT_MILLIS));
-        for (Probe probe : probes) {
-            if (hasNoUsableBroker && probe.refusal instanceof AuthenticationException failure) {
-                throw failure;
-            }
+        if (probes.stream().anyMatch(probe -> probe.hasLastCallSucceeded() || !hasHadTimeToAnswer(probe))) {
+            return null;
         }
+        return probes.stream().map(BrokerProbe::findRefusal).filter(AuthenticationException.class::isInstance).findFirst().orElse(null);
     }
 
     /** The view is empty until all brokers have had time to answer, because the first answer may be stale. */
     ClusterView createView() {
         hasProbedAllBrokers |= !metadata.getNodes().isEmpty()
                 && metadata.getNodes().stream()
-                        .allMatch(node -> getProbe(node).hasCompletedCall || isSilent(node, RESPONSE_TIMEOUT_MILLIS));
+                        .allMatch(node -> hasHadTimeToAnswer(getProbe(node)));
         return hasProbedAllBrokers
                 ? metadata.createView(
                         listResponsiveNodes().stream().map(Node::id).collect(Collectors.toSet()))
@@ -149,8 +135,8 @@ final class MetadataPoller {
     /** Names the whole cluster, the partition leaders that do not answer or the partitions without a leader, or returns an empty string. */
     String findOutage(ClusterView view) {
         List<String> offlinePartitions = trackOfflinePartitions(view);
-        if (nowMillis - lastBrokerResponseMillis >= OUTAGE_TIMEOUT_MILLIS) {
-            return describeOutage(String.join(",", bootstrapServers))
+        if (findAuthenticationFailure() != null || (nowMillis - lastBrokerResponseMillis >= OUTAGE_TIMEOUT_MILLIS && view.responsiveBrokers().isEmpty())) {
+            return describeOutage(bootstrapServers.formatAddresses())
                     + describeRefusal(probesByNodeId.values().stream());
         }
         List<Node> silentLeaders = view.brokers().values().stream()
@@ -177,8 +163,8 @@ final class MetadataPoller {
                                         : " and %d more".formatted(offlinePartitions.size() - 1));
     }
 
-    private static String describeRefusal(Stream<Probe> probes) {
-        return probes.flatMap(probe -> Stream.ofNullable(probe.refusal))
+    private static String describeRefusal(Stream<BrokerProbe> probes) {
+        return probes.flatMap(probe -> Stream.ofNullable(probe.findRefusal()))
                 .map(refusal -> ": " + refusal.getMessage())
                 .findFirst()
                 .orElse("");
@@ -205,23 +191,34 @@ final class MetadataPoller {
 
     private List<Node> listResponsiveNodes() {
         return metadata.getNodes().stream()
-                .filter(node -> getProbe(node).hasLastCallSucceeded && !isSilent(node, RESPONSE_TIMEOUT_MILLIS))
+                .filter(node -> getProbe(node).hasLastCallSucceeded() && !isSilent(node, RESPONSE_TIMEOUT_MILLIS))
                 .toList();
     }
 
     private boolean isSilent(Node node, long timeoutMillis) {
-        return nowMillis - getProbe(node).unansweredMillis >= timeoutMillis;
+        return getProbe(node).isSilent(nowMillis, timeoutMillis);
+    }
+
+    private boolean hasHadTimeToAnswer(BrokerProbe probe) {
+        return probe.hasCompletedCall() || probe.isSilent(nowMillis, RESPONSE_TIMEOUT_MILLIS);
+    }
+
+    private void restartBootstrap() {
+        connections.abandonCalls(node -> true);
+        context.rebootstrapCount.incrementAndGet();
+        metadata.clearBrokers();
+        probesByNodeId.clear();
+        hasProbedAllBrokers = false;
     }
 
     private void startProbe(Node node, List<String> topics) {
-        Probe probe = getProbe(node);
-        if (probe.call == null && nowMillis >= probe.nextCallMillis) {
-            probe.call = connections.startCall(node, new MetadataRequest.Builder(topics, false));
-            probe.unansweredMillis = Math.min(probe.unansweredMillis, nowMillis);
+        BrokerProbe probe = getProbe(node);
+        if (probe.canStartCall(nowMillis)) {
+            probe.beginCall(connections.startCall(new BrokerCall(node, new MetadataRequest.Builder(topics, false))), nowMillis);
         }
     }
 
-    private Probe getProbe(Node node) {
-        return probesByNodeId.computeIfAbsent(node.id(), unused -> new Probe());
+    private BrokerProbe getProbe(Node node) {
+        return probesByNodeId.computeIfAbsent(node.id(), unused -> new BrokerProbe());
     }
 }

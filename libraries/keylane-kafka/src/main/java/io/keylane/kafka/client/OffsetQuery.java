@@ -54,6 +54,7 @@ public final class OffsetQuery {
     private final Map<TopicPartition, ClusterView.Partition> partitions = new HashMap<>();
     private final List<Call> calls = new ArrayList<>();
     private final Map<TopicPartition, Long> offsets = new HashMap<>();
+    private final Map<TopicPartition, Errors> leaderErrors = new HashMap<>();
     private final Map<TopicPartition, Set<Integer>> answeringReplicas = new HashMap<>();
 
     /** Null unless confirmation was requested. */
@@ -151,6 +152,7 @@ public final class OffsetQuery {
 
     Map<TopicPartition, Long> awaitOffsets(RetryLoop retries) {
         retries.waitUntil(this::pollCompletion);
+        retries.recordLeaderErrors(leaderErrors);
         return getOffsets();
     }
 
@@ -251,6 +253,9 @@ public final class OffsetQuery {
         if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
             throw new TopicAuthorizationException(Set.of(partition.topic()));
         } else if (error != Errors.NONE) {
+            if (call.isToLeader) {
+                leaderErrors.put(partition, error);
+            }
             client.requestMetadata();
         } else {
             answeringReplicas

@@ -35,6 +35,9 @@ final class PartitionCountCheck {
     private final Map<Integer, BrokerCall> callsByBrokerId = new HashMap<>();
     private final Map<Integer, BrokerCall> quorumCallsByBrokerId = new HashMap<>();
 
+    /** Shared with earlier checks, whose calls would otherwise accumulate at a slow broker. */
+    private final Map<Integer, BrokerCall> lastCallsByBrokerId;
+
     /** The brokers that lack the partition, in the order of their answers. */
     private final Set<Integer> answeredIds = new LinkedHashSet<>();
 
@@ -47,7 +50,8 @@ final class PartitionCountCheck {
     private boolean hasCurrentAnswer;
     private boolean isPartitionFound;
 
-    PartitionCountCheck(BrokerClient client, TopicPartition partition, long nowMillis) {
+    PartitionCountCheck(BrokerClient client, TopicPartition partition, Map<Integer, BrokerCall> lastCallsByBrokerId, long nowMillis) {
+        this.lastCallsByBrokerId = lastCallsByBrokerId;
         this.client = client;
         this.partition = partition;
         ClusterView view = client.getView();
@@ -69,9 +73,7 @@ final class PartitionCountCheck {
             nextCallMillis = nowMillis + HEDGE_DELAY_MILLIS;
             for (Node node : view.responsiveBrokers()) {
                 if (!answeredIds.contains(node.id()) || currentIds.contains(node.id())) {
-                    callsByBrokerId.computeIfAbsent(
-                            node.id(),
-                            unused -> client.startCall(BrokerClient.toSecondConnection(node), createRequest()));
+                    startCall(node);
                 }
             }
         }
@@ -83,6 +85,15 @@ final class PartitionCountCheck {
 
     boolean isPartitionFound() {
         return isPartitionFound;
+    }
+
+    private void startCall(Node node) {
+        BrokerCall lastCall = lastCallsByBrokerId.get(node.id());
+        if (lastCall == null || lastCall.isDone()) {
+            BrokerCall call = client.startCall(BrokerClient.toSecondConnection(node), createRequest());
+            callsByBrokerId.put(node.id(), call);
+            lastCallsByBrokerId.put(node.id(), call);
+        }
     }
 
     private boolean hasEnoughAnswers(ClusterView view) {

@@ -20,7 +20,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
 
-/** The deadline and the back-off of one blocking operation. Its methods throw {@link TimeoutException} after the deadline. */
+/** The deadline and the back-off of one blocking operation. Its methods throw {@link TimeoutException} after the deadline, which grows with the {@link BrokerLatency}. */
 public final class RetryLoop {
     private static final String NO_RESPONSE = "no broker answered; check the address and security.protocol";
 
@@ -28,6 +28,7 @@ public final class RetryLoop {
     private final String operation;
     private final long timeoutMillis;
     private final long startMillis = BrokerClient.getMonotonicMillis();
+    private final Map<TopicPartition, Errors> leaderErrors = new HashMap<>();
     private String lastFailure = NO_RESPONSE;
     private int failureCount;
 
@@ -77,11 +78,8 @@ public final class RetryLoop {
                 continue;
             }
             Node node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
-            T response = awaitResponse(
-                    client.startCall(node, request),
-                    type,
-                    view -> !view.responsiveBrokers().isEmpty()
-                            && !view.responsiveBrokers().contains(node));
+            BrokerCall call = client.startCall(node, request);
+            T response = awaitResponse(call, type, view -> call.isReplacedBy(view.responsiveBrokers()));
             if (response != null) {
                 return response;
             }
@@ -99,11 +97,20 @@ public final class RetryLoop {
             if (remaining.isEmpty()) {
                 return results;
             }
+            TopicPartition partition = remaining.iterator().next();
+            Errors error = leaderErrors.get(partition);
+            leaderErrors.clear();
             recordError(
                     Errors.LEADER_NOT_AVAILABLE,
-                    "partition %s has no confirmed leader"
-                            .formatted(remaining.iterator().next()));
+                    error == null
+                            ? "partition %s has no confirmed leader".formatted(partition)
+                            : "the leader of partition %s answered %s: %s".formatted(partition, error, error.message()));
         }
+    }
+
+    /** Explains why the current query of {@link #collectResults} lacks those partitions. */
+    void recordLeaderErrors(Map<TopicPartition, Errors> errors) {
+        leaderErrors.putAll(errors);
     }
 
     /** Throws the exception of {@code error} unless it is retriable. Requests metadata if that may be its cause. */
@@ -131,7 +138,7 @@ public final class RetryLoop {
     }
 
     private long getRemainingMillis() {
-        long remainingMillis = timeoutMillis - getElapsedMillis();
+        long remainingMillis = timeoutMillis - Math.max(0, getElapsedMillis() - client.getLatency().estimateOperationMillis());
         if (remainingMillis <= 0) {
             String cause = client.getView().responsiveBrokers().isEmpty() ? NO_RESPONSE : lastFailure;
             throw new TimeoutException("Cannot %s within %d ms: %s".formatted(operation, timeoutMillis, cause));

@@ -147,7 +147,7 @@ final class TransactionSession {
     private InitProducerIdRequest.Builder createInitRequest(@Nullable String id) {
         return new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
                 .setTransactionalId(id)
-                .setTransactionTimeoutMs(settings.transactionTimeoutMillis())
+                .setTransactionTimeoutMs(client.getLatency().extendTransactionTimeout(settings.transactionTimeoutMillis()))
                 .setProducerId(RecordBatch.NO_PRODUCER_ID)
                 .setProducerEpoch(RecordBatch.NO_PRODUCER_EPOCH));
     }

@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of an exception and its causes for logs and status. It keeps their classes and stack traces, but only the
@@ -37,9 +38,7 @@ public final class RedactedException extends RuntimeException {
     private RedactedException(Throwable original, int remainingCauseCount) {
         super(
                 describeException(original),
-                remainingCauseCount > 0 && original.getCause() != null
-                        ? new RedactedException(original.getCause(), remainingCauseCount - 1)
-                        : null);
+                redactCause(original, remainingCauseCount));
         setStackTrace(original.getStackTrace());
     }
 
@@ -93,6 +92,17 @@ public final class RedactedException extends RuntimeException {
         return new String(shortened.getBytes(UTF_8), UTF_8);
     }
 
+    private static @Nullable Throwable redactCause(Throwable exception, int remainingCauseCount) {
+        Throwable cause = findCause(exception);
+        return remainingCauseCount > 0 && cause != null ? new RedactedException(cause, remainingCauseCount - 1) : null;
+    }
+
+    /** Omits a cause that only repeats the name of a class which code refers to. Other class names may come from a record. */
+    private static @Nullable Throwable findCause(Throwable exception) {
+        Throwable cause = exception.getCause();
+        return exception instanceof NoClassDefFoundError && cause instanceof ClassNotFoundException ? null : cause;
+    }
+
     private static String formatException(Throwable exception, boolean isFromConnector, int remainingCauseCount) {
         if (showsMessages) {
             return exception.toString();
@@ -117,7 +127,7 @@ public final class RedactedException extends RuntimeException {
         if (showsMessages || (isFromConnector && !isThrownByKeylane(exception))) {
             return showsMessages ? message : argumentMask.maskValues(message);
         }
-        Throwable cause = exception.getCause();
+        Throwable cause = findCause(exception);
         for (int remaining = remainingCauseCount - 1; cause != null && remaining >= 0; remaining--) {
             String quoted = cause.getMessage();
             if (quoted != null && !quoted.isEmpty() && !hasSafeMessage(cause, quoted, isFromConnector)) {
@@ -129,7 +139,7 @@ public final class RedactedException extends RuntimeException {
                     message = message.substring(0, index) + description + message.substring(index + quoted.length());
                 }
             }
-            cause = cause.getCause();
+            cause = findCause(cause);
         }
         return message;
     }
@@ -151,7 +161,7 @@ public final class RedactedException extends RuntimeException {
                         && frames[0].getMethodName().equals("requireNonNull")
                         && KEYLANE_CLASS.matcher(frames[1].getClassName()).matches())
                 || (isClientError && isFromConnector && frames.length == 0)
-                || ((isClientError || isJdkIoError(exception)) && isCalledByKeylane(frames));
+                || ((isClientError || isJdkIoError(exception) || exception instanceof ClassNotFoundException) && isCalledByKeylane(frames));
     }
 
     private static boolean isThrownByKeylane(Throwable exception) {

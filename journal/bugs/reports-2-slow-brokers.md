@@ -1,0 +1,20 @@
+# Requests of 1.5 s stopped all output
+
+**Cause.** A broker was unresponsive after a fixed 1 s. Calls to it were abandoned, which closed their connection, so each retry ended in the same way.
+
+| Option | Result |
+|---|---|
+| Wait for `request.timeout.ms` everywhere | Rejected: a paused broker would delay the offset queries of all partitions for 10 s instead of 1 s. |
+| Measure each broker | Chosen: it is unresponsive 1 s after twice the longest of its last 8 response times. |
+
+**Fix.** Other fixed limits had the same fault:
+
+- A call is abandoned only if another broker can replace its own.
+- Deadlines of operations grow by 20 response times and 4 connection setups. From a response time of 1 s, a new producer's transaction timeout is at least 20 of them.
+- The timeout of a pipelined request starts at the previous response.
+- A slow broker gets one partition count check at a time. They accumulated without a bound.
+- The topics are described by an idle broker. A busy one lost its turn.
+
+**Tests.** `ConnectionTest`.
+
+**Limit.** A transaction takes several consecutive requests, so the latency is a multiple of `KafkaProducer`'s.
