@@ -17,4 +17,4 @@
 
 **Tests.** `ConnectionTest`.
 
-**Limit.** A transaction takes several consecutive requests, so the latency is a multiple of `KafkaProducer`'s.
+**Limit.** A transaction takes several consecutive requests, so the latency is a multiple of `KafkaProducer`'s: 12 to 13 s at 1.5 s per request, and 33 to 57 s at 4 s (one run each, one broker).

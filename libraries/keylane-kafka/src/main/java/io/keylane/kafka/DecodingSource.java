@@ -25,6 +25,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     }
 
     @Override
+    public List<PartitionOffset> listPartitions() {
+        return source.listPartitions();
+    }
+
+    @Override
     public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
         return source.discoverBoundaries(identity, partitionCount);
     }

@@ -17,15 +17,12 @@ import io.keylane.kafka.client.RetryLoop;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +52,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     private volatile List<PartitionBoundary> reportedBoundaries = List.of();
 
     private volatile String boundaryFailure = "";
+    private volatile boolean hasStartSearchFailed;
 
     private KafkaSource(Builder builder) {
         properties = builder.cluster.getProperties();
@@ -70,7 +68,12 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
-        return getClients().runRequests("read topic '%s'".formatted(topic), retries -> listOffsets(retries, start));
+        return getClients().runRequests("read topic '%s'".formatted(topic), this::findStartOffsets);
+    }
+
+    @Override
+    public List<PartitionOffset> listPartitions() {
+        return getClients().runRequests("read topic '%s'".formatted(topic), this::describePartitions);
     }
 
     @Override
@@ -143,7 +146,8 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     /** Returns why the input of a new job may include an addition without a boundary, or null. */
     private @Nullable String findUnplannedAddition() {
-        List<PartitionOffset> starts = discoverPartitions();
+        List<PartitionOffset> starts =
+                formerPartitionCounts != null || hasStartSearchFailed ? listPartitions() : discoverPartitions();
         if (formerPartitionCounts != null) {
             if (formerPartitionCounts.stream().anyMatch(count -> count >= starts.size())) {
                 throw new ConnectorException("formerPartitionCounts=%s must be below partitionCount=%d of topic '%s'"
@@ -156,6 +160,9 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
             return unplannedCounts.isEmpty()
                     ? null
                     : "the declared counts %s have no boundary".formatted(unplannedCounts);
+        }
+        if (hasStartSearchFailed) {
+            return "the start offsets are unknown";
         }
         try {
             return new AdditionDetector(getClients(), topic, starts.size(), reportedBoundaries)
@@ -170,28 +177,36 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         return SharedClients.forProperties(properties);
     }
 
-    private List<PartitionOffset> listOffsets(RetryLoop retries, OffsetQuery.Target target) {
+    private List<PartitionOffset> describePartitions(RetryLoop retries) {
         ClusterView.Topic description = new ClusterAdmin(retries).describeTopic(topic);
-        List<TopicPartition> partitions = IntStream.range(
-                        0, description.partitions().size())
-                .mapToObj(index -> new TopicPartition(topic, index))
+        return IntStream.range(0, description.partitions().size())
+                .mapToObj(index ->
+                        new PartitionOffset(index, description.id().toString(), PartitionOffset.UNKNOWN_OFFSET))
                 .toList();
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        if (target.timestamp() >= 0) {
-            // A partition without a record from the timestamp on starts at the end that it had before the search.
-            offsets.putAll(OffsetQuery.listOffsets(retries, partitions, OffsetQuery.Target.HIGH_WATERMARK));
+    }
+
+    private List<PartitionOffset> findStartOffsets(RetryLoop retries) {
+        List<PartitionOffset> partitions = describePartitions(retries);
+        boolean isSearch = start.timestamp() >= 0;
+        // A partition without a record from the timestamp on starts at the end that it had before the search.
+        List<Long> offsets = TopicOffsets.listOffsets(
+                retries, topic, partitions.size(), isSearch ? OffsetQuery.Target.HIGH_WATERMARK : start);
+        try {
+            List<Long> matches =
+                    isSearch ? TopicOffsets.listOffsets(retries, topic, partitions.size(), start) : offsets;
+            hasStartSearchFailed = false;
+            return IntStream.range(0, partitions.size())
+                    .mapToObj(index -> new PartitionOffset(
+                            index,
+                            partitions.get(index).identity(),
+                            (matches.get(index) >= 0 ? matches : offsets).get(index)))
+                    .toList();
+        } catch (TimeoutException exception) {
+            // The search may need tiered storage, without which an existing job can run.
+            LOGGER.warn("The offsets of the start timestamp are unknown: {}", exception.getMessage());
+            hasStartSearchFailed = true;
+            return partitions;
         }
-        OffsetQuery.listOffsets(retries, partitions, target).forEach((partition, offset) -> {
-            if (offset >= 0) {
-                offsets.put(partition, offset);
-            }
-        });
-        return partitions.stream()
-                .map(partition -> new PartitionOffset(
-                        partition.partition(),
-                        description.id().toString(),
-                        Objects.requireNonNull(offsets.get(partition))))
-                .toList();
     }
 
     @Override

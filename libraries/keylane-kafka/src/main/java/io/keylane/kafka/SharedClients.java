@@ -1,9 +1,9 @@
 package io.keylane.kafka;
 
-import io.keylane.kafka.client.ClientConfig;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.kafka.client.BrokerClient;
+import io.keylane.kafka.client.ClientConfig;
 import io.keylane.kafka.client.ClientPool;
 import io.keylane.kafka.client.ClusterMonitor;
 import io.keylane.kafka.client.RetryLoop;
@@ -33,7 +33,8 @@ final class SharedClients {
 
     private SharedClients(ClientProperties properties) {
         this.properties = properties;
-        var adminConfig = new ClientConfig(new AdminClientConfig(properties.createAdminConfig()), properties.createAdminConfig());
+        var adminConfig =
+                new ClientConfig(new AdminClientConfig(properties.createAdminConfig()), properties.createAdminConfig());
         consumerConfig = new ConsumerConfig(properties.createConsumerConfig());
         producerConfig = new ProducerConfig(properties.createProducerConfig());
         monitor = new ClusterMonitor(adminConfig);
@@ -63,7 +64,8 @@ final class SharedClients {
             while (cause.getCause() != null && cause.getCause().getMessage() != null) {
                 cause = cause.getCause();
             }
-            String reason = (cause instanceof ClassNotFoundException ? "the class path lacks " : "") + cause.getMessage();
+            String reason =
+                    (cause instanceof ClassNotFoundException ? "the class path lacks " : "") + cause.getMessage();
             throw new ConnectorException("Cannot %s: %s".formatted(operation, reason), exception);
         }
     }

@@ -2,9 +2,11 @@ package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.kafka.client.BrokerCall;
 import io.keylane.kafka.client.ClusterView;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -20,6 +22,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +72,9 @@ class ConnectionTest extends BrokerFixture {
         proxy.setResponseEditor(topic, response -> handshakes.release(response instanceof ApiVersionsResponse ? 1 : 0));
 
         assertThat(callBroker(1)).doesNotContainNull();
-        assertThat(handshakes.availablePermits()).as("the new socket's and the call's").isGreaterThanOrEqualTo(2);
+        assertThat(handshakes.availablePermits())
+                .as("the new socket's and the call's")
+                .isGreaterThanOrEqualTo(2);
     }
 
     @Test
@@ -91,7 +96,8 @@ class ConnectionTest extends BrokerFixture {
         try (TestReader reader = openReader()) {
             reader.readThrough("a");
             int formerCount = proxy.getAcceptedConnectionCount();
-            editResponses(MetadataResponse.class, 1, response -> response.data().setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
+            editResponses(MetadataResponse.class, 1, response -> response.data()
+                    .setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
 
             // The bootstrap server, the broker's metadata and the fetcher's two connections.
             while (proxy.getAcceptedConnectionCount() < formerCount + 4) {
@@ -106,8 +112,14 @@ class ConnectionTest extends BrokerFixture {
     void adoptsLeaderEpochOfFetchErrorBeforeMetadataHasIt() throws Exception {
         try (TestReader reader = openReader()) {
             reader.awaitEndOffset(0);
-            editResponses(FetchResponse.class, Integer.MAX_VALUE, response -> response.data().responses().forEach(found -> found.partitions().get(0)
-                    .setErrorCode(Errors.FENCED_LEADER_EPOCH.code()).currentLeader().setLeaderId(1).setLeaderEpoch(7)));
+            editResponses(FetchResponse.class, Integer.MAX_VALUE, response -> response.data()
+                    .responses()
+                    .forEach(found -> found.partitions()
+                            .get(0)
+                            .setErrorCode(Errors.FENCED_LEADER_EPOCH.code())
+                            .currentLeader()
+                            .setLeaderId(1)
+                            .setLeaderEpoch(7)));
             broker.produceRecords(List.of(new ProducerRecord<>(topic, "a")));
 
             var partition = new TopicPartition(topic, 0);
@@ -125,15 +137,40 @@ class ConnectionTest extends BrokerFixture {
         try (first) {
             first.readThrough("a");
             var omissions = new Semaphore(0);
-            editResponses(FetchResponse.class, Integer.MAX_VALUE, response -> omissions.release(response.data().responses().isEmpty() ? 1 : 0));
+            editResponses(
+                    FetchResponse.class,
+                    Integer.MAX_VALUE,
+                    response -> omissions.release(response.data().responses().isEmpty() ? 1 : 0));
             omissions.acquire();
         }
         try (TestReader second = new TestReader(source, first.getCheckpoint())) {
             second.awaitEndOffset(1);
-            editResponses(FetchResponse.class, 1, response -> response.data().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())).await();
+            editResponses(FetchResponse.class, 1, response -> response.data()
+                            .setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()))
+                    .await();
             broker.produceRecords(List.of(new ProducerRecord<>(topic, "b")));
             assertThat(second.readThrough("b")).containsExactly("b");
         }
+    }
+
+    @Test
+    void reportsUnknownStartWhileTimestampSearchFails() throws Exception {
+        broker.produceRecords(List.of(new ProducerRecord<>(topic, "a")));
+        source = KafkaSource.builder(cluster, topic)
+                .startAtTimestamp(Instant.EPOCH)
+                .build();
+        CountDownLatch remaining = editResponses(ListOffsetsResponse.class, Integer.MAX_VALUE, response -> {
+            var result = response.topics().get(0).partitions().get(0);
+            result.setErrorCode((result.timestamp() >= 0 ? Errors.UNKNOWN_SERVER_ERROR : Errors.NONE).code());
+        });
+
+        assertThat(source.listPartitions()).hasSize(1);
+        assertThat(remaining.getCount()).isEqualTo(Integer.MAX_VALUE);
+        assertThat(source.discoverPartitions())
+                .map(PartitionOffset::offset)
+                .containsExactly(PartitionOffset.UNKNOWN_OFFSET);
+        resetProxy();
+        assertThat(source.discoverPartitions()).map(PartitionOffset::offset).containsExactly(0L);
     }
 
     /** Returns the number of responses that are still to be edited. */
@@ -149,7 +186,9 @@ class ConnectionTest extends BrokerFixture {
     }
 
     private void connectWithProperty(String name, String value) {
-        cluster = createClusterBuilder(proxy.getAddress()).setProperty(name, value).build();
+        cluster = createClusterBuilder(proxy.getAddress())
+                .setProperty(name, value)
+                .build();
         KafkaSource.builder(cluster, topic).build().discoverPartitions();
     }
 
@@ -157,8 +196,13 @@ class ConnectionTest extends BrokerFixture {
     private List<ApiVersionsResponse> callBroker(int callCount) {
         Node node = getView().brokers().get(1);
         return SharedClients.forProperties(cluster.getProperties()).runRequests("list versions", retries -> {
-            List<BrokerCall> calls = Stream.generate(() -> retries.getClient().startCall(node, new ApiVersionsRequest.Builder())).limit(callCount).toList();
-            return calls.stream().map(call -> retries.awaitResponse(call, ApiVersionsResponse.class, view -> false)).toList();
+            List<BrokerCall> calls = Stream.generate(
+                            () -> retries.getClient().startCall(node, new ApiVersionsRequest.Builder()))
+                    .limit(callCount)
+                    .toList();
+            return calls.stream()
+                    .map(call -> retries.awaitResponse(call, ApiVersionsResponse.class, view -> false))
+                    .toList();
         });
     }
 

@@ -22,10 +22,14 @@ class LoginTest {
 
     @BeforeAll
     static void startBroker(@TempDir Path directory) throws IOException {
-        broker = new TestBroker(directory, null, Map.of(
-            "listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,PROXIED:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT",
-            "sasl.enabled.mechanisms", "PLAIN",
-            "listener.name.proxied.plain.sasl.jaas.config", LOGIN_MODULE + "user_job=\"correct\";"));
+        broker = new TestBroker(
+                directory,
+                null,
+                Map.of(
+                        "listener.security.protocol.map",
+                                "PLAINTEXT:PLAINTEXT,PROXIED:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT",
+                        "sasl.enabled.mechanisms", "PLAIN",
+                        "listener.name.proxied.plain.sasl.jaas.config", LOGIN_MODULE + "user_job=\"correct\";"));
         broker.createTopic("input", Map.of());
     }
 

@@ -1,15 +1,5 @@
 package io.keylane.kafka;
 
-import org.apache.kafka.common.requests.RequestUtils;
-import org.apache.kafka.common.requests.ResponseHeader;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.AbstractResponse;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.ToLongFunction;
-import java.util.function.Consumer;
-import java.util.Queue;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,13 +7,23 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
 
 /** Forwards Kafka connections to a loopback port, and can delay requests, hold one back and change responses. */
 final class RequestProxy implements AutoCloseable {
@@ -159,13 +159,18 @@ final class RequestProxy implements AutoCloseable {
             return responseFrame;
         }
         RequestHeader header = RequestHeader.parse(ByteBuffer.wrap(requestFrame).position(Integer.BYTES));
-        var response = AbstractResponse.parseResponse(ByteBuffer.wrap(responseFrame).position(Integer.BYTES), header);
+        var response =
+                AbstractResponse.parseResponse(ByteBuffer.wrap(responseFrame).position(Integer.BYTES), header);
         if (header.clientId().equals(editedClientId)) {
- editor.accept(response);
-}
+            editor.accept(response);
+        }
         ResponseHeader responseHeader = header.toResponseHeader();
-        ByteBuffer bytes = RequestUtils.serialize(responseHeader.data(), responseHeader.headerVersion(), response.data(), header.apiVersion());
-        return ByteBuffer.allocate(Integer.BYTES + bytes.remaining()).putInt(bytes.remaining()).put(bytes).array();
+        ByteBuffer bytes = RequestUtils.serialize(
+                responseHeader.data(), responseHeader.headerVersion(), response.data(), header.apiVersion());
+        return ByteBuffer.allocate(Integer.BYTES + bytes.remaining())
+                .putInt(bytes.remaining())
+                .put(bytes)
+                .array();
     }
 
     private static byte[] readFrame(Socket socket) throws IOException {

@@ -60,8 +60,10 @@ class RedactedExceptionTest {
     void namesMissingClassUnlessUserCodeHasLookedItUp() {
         var lookupFailure = new ClassNotFoundException("org.example.Missing");
         var failure = new ConnectorException(
-                "Cannot log in: org.example.Missing", new NoClassDefFoundError("org/example/Missing").initCause(lookupFailure));
-        failure.setStackTrace(new StackTraceElement[] {new StackTraceElement("io.keylane.kafka.Client", "open", "", 1)});
+                "Cannot log in: org.example.Missing",
+                new NoClassDefFoundError("org/example/Missing").initCause(lookupFailure));
+        failure.setStackTrace(
+                new StackTraceElement[] {new StackTraceElement("io.keylane.kafka.Client", "open", "", 1)});
 
         assertThat(RedactedException.describeConnectorFailure(failure)).isEqualTo(failure.getMessage());
         assertThat(RedactedException.describeException(lookupFailure)).doesNotContain("org.example");

@@ -3,6 +3,7 @@ package io.keylane.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -245,6 +246,33 @@ final class MembershipTest {
         cluster.startWorker("worker-1").startPositions = ScriptedWorker.createPositions(4, "recreated", 0);
         cluster.runUntilState(JobState.FAILED, 1);
         assertThat(cluster.getStatus().reason()).contains("'recreated'", "'topic-id'");
+    }
+
+    @Test
+    void resumesWithoutStartOffsets() {
+        ScriptedWorker worker = cluster.startWorker("worker-1");
+        worker.startPositions = ScriptedWorker.createPositions(4, "topic-id", PartitionOffset.UNKNOWN_OFFSET);
+        cluster.runUntilState(JobState.RUNNING, 2);
+        assertThat(worker.assignment.partitions())
+                .noneMatch(assigned -> assigned.position().isOffsetUnknown());
+    }
+
+    @Test
+    void waitsForStartOffsetsOfNewSource() {
+        ScriptedWorker worker = cluster.startWorker("worker-1");
+        worker.startPositions = List.of(
+                new SourcePosition("added", 0, "id", PartitionOffset.UNKNOWN_OFFSET, Long.MIN_VALUE),
+                ScriptedWorker.createPositions(1, "topic-id", 0).get(0));
+        cluster.runForMillis(5000);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+        assertThat(cluster.getStatus().failure().message()).contains("start offset", "'added'");
+
+        var knownStart = new SourcePosition("added", 0, "id", 7, Long.MIN_VALUE);
+        worker.startPositions = List.of(knownStart, worker.startPositions.get(1));
+        cluster.getLeader().handleMessage("worker-1", worker.createRegistration());
+        cluster.runUntilState(JobState.RUNNING, 2);
+        assertThat(worker.assignment.partitions())
+                .anyMatch(assigned -> assigned.position().equals(knownStart));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.keylane.protocol;
 
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.function.Timer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,11 @@ public record SourcePosition(
 
     public SourcePosition(String source, int partition, String identity, long offset, long watermark) {
         this(source, partition, identity, offset, watermark, 0);
+    }
+
+    /** Is true only in a worker's registration. */
+    public boolean isOffsetUnknown() {
+        return offset == PartitionOffset.UNKNOWN_OFFSET;
     }
 
     public static int countPartitions(List<SourcePosition> positions, String source) {

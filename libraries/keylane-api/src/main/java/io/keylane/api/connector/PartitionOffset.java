@@ -7,6 +7,9 @@ package io.keylane.api.connector;
  * @param generation what {@link SourceReader#getGeneration} returned at {@code offset}; 0 if unknown
  */
 public record PartitionOffset(int partition, String identity, long offset, int generation) {
+    /** See {@link Source#discoverPartitions}. It exceeds each known offset. */
+    public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
+
     public PartitionOffset(int partition, String identity, long offset) {
         this(partition, identity, offset, 0);
     }

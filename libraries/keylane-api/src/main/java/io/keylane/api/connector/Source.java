@@ -8,10 +8,19 @@ import java.util.List;
  */
 public interface Source<T> {
     /**
-     * Returns each partition at the offset where a new job starts to read it. May block. It is also called
-     * periodically while the job runs. A partition that first appears after the job has started is read from offset 0.
+     * Returns each partition at the offset where a new job starts to read it. May block. It is called when a worker starts.
+     * An offset that cannot be found now may be {@link PartitionOffset#UNKNOWN_OFFSET}: an existing job then starts, and a new one
+     * waits for a later call.
      */
     List<PartitionOffset> discoverPartitions();
+
+    /**
+     * Like {@link #discoverPartitions}, but no offset has to be known. It is called periodically while the job runs. A partition that
+     * first appears after the job has started is read from offset 0.
+     */
+    default List<PartitionOffset> listPartitions() {
+        return discoverPartitions();
+    }
 
     /**
      * Returns whether the partitions are one sequence. One reader then gets all of them, and each operator processes a key's records in

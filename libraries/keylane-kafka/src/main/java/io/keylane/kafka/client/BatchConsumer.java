@@ -165,7 +165,8 @@ public final class BatchConsumer {
         return delayMillis;
     }
 
-    private FetchRequest.Builder createRequest(Node node, ClusterView view, List<FetchPosition> nodePositions, long nowMillis) {
+    private FetchRequest.Builder createRequest(
+            Node node, ClusterView view, List<FetchPosition> nodePositions, long nowMillis) {
         Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
         int maxPartitionBytes = config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
         boolean acceptsReferral = true;
@@ -183,14 +184,17 @@ public final class BatchConsumer {
         // Only the first partition with records gets a batch that exceeds its limit.
         partitions.putAll(probes);
         int requestMinBytes = minBytes;
-        return getSession(node).beginFetch(partitions, changed -> new FetchRequest.Builder(
-                        FetchSession.MIN_VERSION,
-                        ApiKeys.FETCH.latestVersion(),
-                        FetchRequest.CONSUMER_REPLICA_ID,
-                        /* replicaEpoch= */ -1,
-                        config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
-                        requestMinBytes,
-                        changed))
+        return getSession(node)
+                .beginFetch(
+                        partitions,
+                        changed -> new FetchRequest.Builder(
+                                FetchSession.MIN_VERSION,
+                                ApiKeys.FETCH.latestVersion(),
+                                FetchRequest.CONSUMER_REPLICA_ID,
+                                /* replicaEpoch= */ -1,
+                                config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
+                                requestMinBytes,
+                                changed))
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
                 .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
                 .rackId(acceptsReferral ? config.getString(ConsumerConfig.CLIENT_RACK_CONFIG) : "");

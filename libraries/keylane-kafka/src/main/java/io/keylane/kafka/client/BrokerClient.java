@@ -66,7 +66,8 @@ public final class BrokerClient implements AutoCloseable {
     /** Queues {@code request} until there is a connection to {@code node}. */
     public BrokerCall startCall(Node node, AbstractRequest.Builder<?> request) {
         requireActive();
-        return connections.startCall(new BrokerCall(node, request, response -> LeaderHint.readHints(response, monitor::addLeaderHint)));
+        return connections.startCall(
+                new BrokerCall(node, request, response -> LeaderHint.readHints(response, monitor::addLeaderHint)));
     }
 
     /** Returns {@code node} under an id with a connection of its own. A broker serves one request per connection at a time. */

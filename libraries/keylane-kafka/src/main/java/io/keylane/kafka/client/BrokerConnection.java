@@ -1,16 +1,16 @@
 package io.keylane.kafka.client;
 
-import org.apache.kafka.common.network.KafkaChannel;
-import org.apache.kafka.common.network.Selector;
-import org.apache.kafka.common.utils.Time;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.InconsistentClusterIdException;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -149,9 +149,15 @@ final class BrokerConnection {
         }
         client.send(
                 client.newClientRequest(
-                        node.idString(), call.getRequest(), nowMillis, true, earlierCount == 0 ? requestTimeoutMillis : Integer.MAX_VALUE, response -> {
+                        node.idString(),
+                        call.getRequest(),
+                        nowMillis,
+                        true,
+                        earlierCount == 0 ? requestTimeoutMillis : Integer.MAX_VALUE,
+                        response -> {
                             if (response.hasResponse()) {
-                                serviceStartMillis = response.receivedTimeMs() + response.responseBody().throttleTimeMs();
+                                serviceStartMillis = response.receivedTimeMs()
+                                        + response.responseBody().throttleTimeMs();
                             }
                             call.completeCall(response);
                         }),

@@ -1,26 +1,23 @@
 package io.keylane.kafka.client;
 
-import org.apache.kafka.clients.BootstrapConfiguration;
-import org.apache.kafka.clients.MetadataRecoveryStrategy;
-import org.apache.kafka.common.network.Selector;
-import org.apache.kafka.common.errors.AuthenticationException;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.ApiVersions;
-import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.CommonClientConfigs;
-import org.apache.kafka.clients.DefaultHostResolver;
 import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +57,19 @@ final class BrokerConnections implements AutoCloseable {
         this.throwsAuthenticationFailures = throwsAuthenticationFailures;
         String clientId = config.getString(CommonClientConfigs.CLIENT_ID_CONFIG);
         requestTimeoutMillis = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
-        connectTimeoutMillis = config.originals().containsKey(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG)
-                ? Long.MAX_VALUE : TCP_CONNECT_TIMEOUT_MILLIS;
+        connectTimeoutMillis =
+                config.originals().containsKey(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG)
+                        ? Long.MAX_VALUE
+                        : TCP_CONNECT_TIMEOUT_MILLIS;
         maxIdleMillis = config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG);
         var logContext = new LogContext("[%s] ".formatted(clientId));
-        selector = new Selector(Selector.NO_IDLE_TIMEOUT_MS, metrics, Time.SYSTEM, "keylane",
-                new RenewingChannelBuilder(clientConfig, context, logContext), logContext);
+        selector = new Selector(
+                Selector.NO_IDLE_TIMEOUT_MS,
+                metrics,
+                Time.SYSTEM,
+                "keylane",
+                new RenewingChannelBuilder(clientConfig, context, logContext),
+                logContext);
         client = new NetworkClient(
                 selector,
                 new ContextUpdater(),
@@ -82,7 +86,8 @@ final class BrokerConnections implements AutoCloseable {
                 /* discoverBrokerVersions= */ true,
                 new ApiVersions(),
                 logContext,
-                MetadataRecoveryStrategy.forName(config.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
+                MetadataRecoveryStrategy.forName(
+                        config.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
                 BootstrapConfiguration.DISABLED,
                 config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
     }

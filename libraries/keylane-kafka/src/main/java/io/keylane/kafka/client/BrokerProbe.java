@@ -69,7 +69,8 @@ final class BrokerProbe {
 
     /** Returns whether a response is {@code timeoutMillis} later than this broker's recent ones suggest. */
     boolean isSilent(long nowMillis, long timeoutMillis) {
-        long expectedMillis = responseCount == 1 ? setupMillis : 2 * getLatency().responseMillis();
+        long expectedMillis =
+                responseCount == 1 ? setupMillis : 2 * getLatency().responseMillis();
         return nowMillis - unansweredMillis >= timeoutMillis + expectedMillis;
     }
 

@@ -1,7 +1,6 @@
 package io.keylane.kafka.client;
 
 import java.util.ArrayDeque;
-import org.apache.kafka.common.config.AbstractConfig;
 
 /** Keeps the connections of closed clients for later ones, such as those of the next attempt. Thread-safe. */
 public final class ClientPool {
@@ -18,9 +17,8 @@ public final class ClientPool {
 
     /** Performs no network I/O. */
     public synchronized BrokerClient openClient() {
-        BrokerConnections connections = idleConnections.isEmpty()
-                ? new BrokerConnections(config, monitor.getContext())
-                : idleConnections.pop();
+        BrokerConnections connections =
+                idleConnections.isEmpty() ? new BrokerConnections(config, monitor.getContext()) : idleConnections.pop();
         return new BrokerClient(config.values, monitor, connections, () -> releaseConnections(connections));
     }
 

@@ -95,7 +95,9 @@ public final class ClusterAdmin {
             if (view.responsiveBrokers().isEmpty() || (topic == null && error == null)) {
                 startMillis = retries.getElapsedMillis();
             } else if ((topic != null && isExpected.test(topic))
-                    || retries.getElapsedMillis() - startMillis > PROPAGATION_TIMEOUT_MILLIS + 2 * client.getLatency().responseMillis()) {
+                    || retries.getElapsedMillis() - startMillis
+                            > PROPAGATION_TIMEOUT_MILLIS
+                                    + 2 * client.getLatency().responseMillis()) {
                 return topic;
             } else if (error != null) {
                 retries.recordError(error, "topic '%s': %s".formatted(name, error.message()));
@@ -139,8 +141,8 @@ public final class ClusterAdmin {
                         node, new MetadataRequest.Builder(List.of(name), /* allowAutoTopicCreation= */ false)))
                 .toList();
         for (BrokerCall call : calls) {
-            MetadataResponse response =
-                    retries.awaitResponse(call, MetadataResponse.class, view -> call.isReplacedBy(selectNodes.apply(view)));
+            MetadataResponse response = retries.awaitResponse(
+                    call, MetadataResponse.class, view -> call.isReplacedBy(selectNodes.apply(view)));
             var topic = response == null ? null : response.data().topics().find(name);
             Errors error = topic == null ? null : Errors.forCode(topic.errorCode());
             if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION
@@ -211,8 +213,8 @@ public final class ClusterAdmin {
                     .toList();
             List<Long> values = new ArrayList<>();
             for (BrokerCall call : calls) {
-                var response =
-                        retries.awaitResponse(call, DescribeConfigsResponse.class, view -> call.isReplacedBy(view.responsiveBrokers()));
+                var response = retries.awaitResponse(
+                        call, DescribeConfigsResponse.class, view -> call.isReplacedBy(view.responsiveBrokers()));
                 if (response != null) {
                     var entries = response.data().results().get(0).configs();
                     values.add(

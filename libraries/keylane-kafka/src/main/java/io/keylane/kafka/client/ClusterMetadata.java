@@ -57,7 +57,8 @@ final class ClusterMetadata {
             if (!topic.id().equals(hint.topicId())
                     || !activeIds.contains(hint.leaderId())
                     || hint.partition() >= topic.partitions().size()
-                    || hint.leaderEpoch() <= topic.partitions().get(hint.partition()).leaderEpoch()) {
+                    || hint.leaderEpoch()
+                            <= topic.partitions().get(hint.partition()).leaderEpoch()) {
                 return topic;
             }
             var partitions = topic.partitions().toArray(ClusterView.Partition[]::new);

@@ -33,7 +33,10 @@ final class FetchSession {
         FetchSessionHandler.Builder builder = handler.newBuilder(partitions.size(), false);
         partitions.forEach(builder::add);
         FetchSessionHandler.FetchRequestData changes = builder.build();
-        return createRequest.apply(changes.toSend()).metadata(changes.metadata()).removed(changes.toForget());
+        return createRequest
+                .apply(changes.toSend())
+                .metadata(changes.metadata())
+                .removed(changes.toForget());
     }
 
     /** Returns the data by partition, also of the omitted ones. It is empty if the call has failed or the broker has lost the session. */

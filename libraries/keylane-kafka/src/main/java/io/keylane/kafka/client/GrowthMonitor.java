@@ -1,9 +1,9 @@
 package io.keylane.kafka.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,8 @@ final class GrowthMonitor {
             completeCheck(running);
         }
         if (check == null && !unchecked.isEmpty()) {
-            var query = new PartitionCountCheck(client, new TopicPartition(topic, partitionCount), lastCallsByBrokerId, nowMillis);
+            var query = new PartitionCountCheck(
+                    client, new TopicPartition(topic, partitionCount), lastCallsByBrokerId, nowMillis);
             check = new Check(List.copyOf(unchecked), partitionCount, query);
             unchecked.clear();
             query.pollCompletion(nowMillis);

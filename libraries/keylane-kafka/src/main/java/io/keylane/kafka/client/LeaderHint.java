@@ -23,8 +23,8 @@ record LeaderHint(Uuid topicId, int partition, int leaderId, int leaderEpoch) {
                 for (var result : topic.partitionResponses()) {
                     var leader = result.currentLeader();
                     if (leader.leaderId() >= 0) {
-                        listener.accept(
-                                new LeaderHint(topic.topicId(), result.index(), leader.leaderId(), leader.leaderEpoch()));
+                        listener.accept(new LeaderHint(
+                                topic.topicId(), result.index(), leader.leaderId(), leader.leaderEpoch()));
                     }
                 }
             }

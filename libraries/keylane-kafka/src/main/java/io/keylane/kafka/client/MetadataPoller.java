@@ -1,6 +1,5 @@
 package io.keylane.kafka.client;
 
-import org.apache.kafka.common.protocol.Errors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,8 +11,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
@@ -78,7 +77,9 @@ final class MetadataPoller {
         if (responsiveNodes.isEmpty()) {
             bootstrapServers.resolveNodes().forEach(node -> startProbe(node, List.of()));
         } else {
-            probesByNodeId.entrySet().removeIf(entry -> entry.getKey() < 0 && entry.getValue().canStartCall(nowMillis));
+            probesByNodeId
+                    .entrySet()
+                    .removeIf(entry -> entry.getKey() < 0 && entry.getValue().canStartCall(nowMillis));
         }
     }
 
@@ -93,7 +94,8 @@ final class MetadataPoller {
             } else if (response != null && BrokerProbe.isUsable(response)) {
                 hasResponse = true;
                 if (entry.getKey() >= 0) {
-                    lastBrokerResponseMillis = Math.max(lastBrokerResponseMillis, entry.getValue().getNextCallMillis());
+                    lastBrokerResponseMillis =
+                            Math.max(lastBrokerResponseMillis, entry.getValue().getNextCallMillis());
                 }
                 metadata.addResponse(entry.getKey(), response);
             }
@@ -107,25 +109,31 @@ final class MetadataPoller {
 
     /** Returns that of the slowest broker that answers. */
     BrokerLatency getLatency() {
-        return probesByNodeId.values().stream().map(BrokerProbe::getLatency).reduce(BrokerLatency.ZERO, BrokerLatency::mergeMaxima);
+        return probesByNodeId.values().stream()
+                .map(BrokerProbe::getLatency)
+                .reduce(BrokerLatency.ZERO, BrokerLatency::mergeMaxima);
     }
 
     /** Returns null unless a broker has refused this client, and all have had time to answer without success. */
-    @Nullable KafkaException findAuthenticationFailure() {
+    @Nullable
+    KafkaException findAuthenticationFailure() {
         List<BrokerProbe> probes = metadata.getNodes().isEmpty()
                 ? List.copyOf(probesByNodeId.values())
                 : metadata.getNodes().stream().map(this::getProbe).toList();
         if (probes.stream().anyMatch(probe -> probe.hasLastCallSucceeded() || !hasHadTimeToAnswer(probe))) {
             return null;
         }
-        return probes.stream().map(BrokerProbe::findRefusal).filter(AuthenticationException.class::isInstance).findFirst().orElse(null);
+        return probes.stream()
+                .map(BrokerProbe::findRefusal)
+                .filter(AuthenticationException.class::isInstance)
+                .findFirst()
+                .orElse(null);
     }
 
     /** The view is empty until all brokers have had time to answer, because the first answer may be stale. */
     ClusterView createView() {
         hasProbedAllBrokers |= !metadata.getNodes().isEmpty()
-                && metadata.getNodes().stream()
-                        .allMatch(node -> hasHadTimeToAnswer(getProbe(node)));
+                && metadata.getNodes().stream().allMatch(node -> hasHadTimeToAnswer(getProbe(node)));
         return hasProbedAllBrokers
                 ? metadata.createView(
                         listResponsiveNodes().stream().map(Node::id).collect(Collectors.toSet()))
@@ -135,7 +143,9 @@ final class MetadataPoller {
     /** Names the whole cluster, the partition leaders that do not answer or the partitions without a leader, or returns an empty string. */
     String findOutage(ClusterView view) {
         List<String> offlinePartitions = trackOfflinePartitions(view);
-        if (findAuthenticationFailure() != null || (nowMillis - lastBrokerResponseMillis >= OUTAGE_TIMEOUT_MILLIS && view.responsiveBrokers().isEmpty())) {
+        if (findAuthenticationFailure() != null
+                || (nowMillis - lastBrokerResponseMillis >= OUTAGE_TIMEOUT_MILLIS
+                        && view.responsiveBrokers().isEmpty())) {
             return describeOutage(bootstrapServers.formatAddresses())
                     + describeRefusal(probesByNodeId.values().stream());
         }
@@ -214,7 +224,8 @@ final class MetadataPoller {
     private void startProbe(Node node, List<String> topics) {
         BrokerProbe probe = getProbe(node);
         if (probe.canStartCall(nowMillis)) {
-            probe.beginCall(connections.startCall(new BrokerCall(node, new MetadataRequest.Builder(topics, false))), nowMillis);
+            probe.beginCall(
+                    connections.startCall(new BrokerCall(node, new MetadataRequest.Builder(topics, false))), nowMillis);
         }
     }
 

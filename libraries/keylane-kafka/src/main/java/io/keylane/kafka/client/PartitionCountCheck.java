@@ -50,7 +50,11 @@ final class PartitionCountCheck {
     private boolean hasCurrentAnswer;
     private boolean isPartitionFound;
 
-    PartitionCountCheck(BrokerClient client, TopicPartition partition, Map<Integer, BrokerCall> lastCallsByBrokerId, long nowMillis) {
+    PartitionCountCheck(
+            BrokerClient client,
+            TopicPartition partition,
+            Map<Integer, BrokerCall> lastCallsByBrokerId,
+            long nowMillis) {
         this.lastCallsByBrokerId = lastCallsByBrokerId;
         this.client = client;
         this.partition = partition;

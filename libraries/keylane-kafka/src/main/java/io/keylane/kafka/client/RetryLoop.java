@@ -104,7 +104,8 @@ public final class RetryLoop {
                     Errors.LEADER_NOT_AVAILABLE,
                     error == null
                             ? "partition %s has no confirmed leader".formatted(partition)
-                            : "the leader of partition %s answered %s: %s".formatted(partition, error, error.message()));
+                            : "the leader of partition %s answered %s: %s"
+                                    .formatted(partition, error, error.message()));
         }
     }
 
@@ -138,7 +139,8 @@ public final class RetryLoop {
     }
 
     private long getRemainingMillis() {
-        long remainingMillis = timeoutMillis - Math.max(0, getElapsedMillis() - client.getLatency().estimateOperationMillis());
+        long remainingMillis = timeoutMillis
+                - Math.max(0, getElapsedMillis() - client.getLatency().estimateOperationMillis());
         if (remainingMillis <= 0) {
             String cause = client.getView().responsiveBrokers().isEmpty() ? NO_RESPONSE : lastFailure;
             throw new TimeoutException("Cannot %s within %d ms: %s".formatted(operation, timeoutMillis, cause));

@@ -147,7 +147,8 @@ final class TransactionSession {
     private InitProducerIdRequest.Builder createInitRequest(@Nullable String id) {
         return new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
                 .setTransactionalId(id)
-                .setTransactionTimeoutMs(client.getLatency().extendTransactionTimeout(settings.transactionTimeoutMillis()))
+                .setTransactionTimeoutMs(
+                        client.getLatency().extendTransactionTimeout(settings.transactionTimeoutMillis()))
                 .setProducerId(RecordBatch.NO_PRODUCER_ID)
                 .setProducerEpoch(RecordBatch.NO_PRODUCER_EPOCH));
     }

@@ -20,7 +20,8 @@ class BootstrapServersTest {
     }
 
     private static List<Node> resolveNodes(String lookup) {
-        var config = new AdminClientConfig(Map.of("bootstrap.servers", LOOPBACK.getHostAddress() + ":9092", "client.dns.lookup", lookup));
+        var config = new AdminClientConfig(
+                Map.of("bootstrap.servers", LOOPBACK.getHostAddress() + ":9092", "client.dns.lookup", lookup));
         return new BootstrapServers(config).resolveNodes();
     }
 }

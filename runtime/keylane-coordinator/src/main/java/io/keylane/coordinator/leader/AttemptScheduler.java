@@ -157,6 +157,10 @@ final class AttemptScheduler {
         if (replacedInput != null) {
             return createFailureHalt(job, tracker, replacedInput);
         }
+        Failure unknownStart = AttemptPlanner.findUnknownStart(job, registrations);
+        if (unknownStart != null) {
+            return createFailureHalt(job, tracker, unknownStart);
+        }
         return new StartAttempt(
                 AttemptPlanner.planAttempt(
                         job,

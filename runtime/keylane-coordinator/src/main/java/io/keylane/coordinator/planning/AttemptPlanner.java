@@ -71,6 +71,19 @@ public final class AttemptPlanner {
         return null;
     }
 
+    /** Returns a transient failure if no worker knows where a new source starts, otherwise null. */
+    public static @Nullable Failure findUnknownStart(JobRecord job, List<WorkerRegistration> workers) {
+        for (SourcePosition position : resolvePositions(selectStoredPositions(job, workers), workers)) {
+            if (position.isOffsetUnknown()) {
+                String message =
+                        "No worker has found the start offset of partition=%d of source='%s'; their logs name the cause"
+                                .formatted(position.partition(), position.source());
+                return new Failure(false, message, position.source(), -1, -1);
+            }
+        }
+        return null;
+    }
+
     /** Returns whether a new attempt would read more source partitions than the running one. */
     public static boolean canReadNewPartitions(JobRecord job, List<WorkerRegistration> workers) {
         int partitionCount = job.attempt().partitions().size();

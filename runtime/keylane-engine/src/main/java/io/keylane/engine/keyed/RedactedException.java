@@ -36,9 +36,7 @@ public final class RedactedException extends RuntimeException {
     private static volatile ArgumentMask argumentMask = new ArgumentMask(List.of());
 
     private RedactedException(Throwable original, int remainingCauseCount) {
-        super(
-                describeException(original),
-                redactCause(original, remainingCauseCount));
+        super(describeException(original), redactCause(original, remainingCauseCount));
         setStackTrace(original.getStackTrace());
     }
 
@@ -161,7 +159,8 @@ public final class RedactedException extends RuntimeException {
                         && frames[0].getMethodName().equals("requireNonNull")
                         && KEYLANE_CLASS.matcher(frames[1].getClassName()).matches())
                 || (isClientError && isFromConnector && frames.length == 0)
-                || ((isClientError || isJdkIoError(exception) || exception instanceof ClassNotFoundException) && isCalledByKeylane(frames));
+                || ((isClientError || isJdkIoError(exception) || exception instanceof ClassNotFoundException)
+                        && isCalledByKeylane(frames));
     }
 
     private static boolean isThrownByKeylane(Throwable exception) {

@@ -4,6 +4,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.SourcePosition;
@@ -74,13 +75,13 @@ public final class PartitionDiscovery {
 
         List<SourcePosition> positions = new ArrayList<>();
         for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
-            positions.addAll(discoverPartitions(read));
+            positions.addAll(toPositions(read, read.source().discoverPartitions()));
         }
         return List.copyOf(positions);
     }
 
-    private static List<SourcePosition> discoverPartitions(Operation.Read<?> read) {
-        return read.source().discoverPartitions().stream()
+    private static List<SourcePosition> toPositions(Operation.Read<?> read, List<PartitionOffset> partitions) {
+        return partitions.stream()
                 .map(start -> new SourcePosition(
                         read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE))
                 .toList();
@@ -187,7 +188,7 @@ public final class PartitionDiscovery {
         Map<String, List<PartitionBoundary>> boundaries = new TreeMap<>();
         for (Operation.Read<?> read : context.job().discoveryGraph().getOperations(Operation.Read.class)) {
             runLookup(() -> {
-                List<SourcePosition> found = discoverPartitions(read);
+                List<SourcePosition> found = toPositions(read, read.source().listPartitions());
                 // Partitions that are registered without their boundary would start a merge.
                 if (found.size() > inspectedCounts.computeIfAbsent(read.name(), this::countInitialPartitions)) {
                     boundaries.put(read.name(), discoverBoundaries(read, found));
@@ -202,7 +203,7 @@ public final class PartitionDiscovery {
         });
     }
 
-    private static void runLookup(Runnable lookup) {
+    static void runLookup(Runnable lookup) {
         try {
             lookup.run();
         } catch (RuntimeException exception) {

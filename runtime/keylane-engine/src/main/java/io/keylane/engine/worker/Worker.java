@@ -57,6 +57,7 @@ public final class Worker implements MessageHandler {
     private @Nullable Attempt attempt;
     private @Nullable WarmUp warmUp;
 
+    private final StartOffsetLookup startOffsetLookup;
     private @Nullable PartitionDiscovery discovery;
 
     private @Nullable EventLoop discoveryLoop;
@@ -112,6 +113,7 @@ public final class Worker implements MessageHandler {
                 false,
                 job.listSequentialSources(),
                 job.boundaries());
+        startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
@@ -313,9 +315,13 @@ public final class Worker implements MessageHandler {
         if (closingTaskCount == 0) {
             newAttempt.startTasks();
         }
-        discoveryLoop = discoveryLoop == null ? context.environment().createLoop("discovery") : discoveryLoop;
-        discovery = new PartitionDiscovery(context, discoveryLoop, assignment, workerIndex == 0);
+        discovery = new PartitionDiscovery(context, getDiscoveryLoop(), assignment, workerIndex == 0);
         discovery.start();
+    }
+
+    private EventLoop getDiscoveryLoop() {
+        discoveryLoop = discoveryLoop == null ? context.environment().createLoop("discovery") : discoveryLoop;
+        return discoveryLoop;
     }
 
     private void startWarmUp(ControlMessage.Assignment assignment) {
@@ -370,7 +376,9 @@ public final class Worker implements MessageHandler {
         if (discovery != null && attempt != null && attempt.hasAddedPartitions()) {
             discovery.startSourceLookup();
         }
-        var extended = discovery == null ? null : discovery.extendRegistration(registration);
+        var extended = discovery == null
+                ? startOffsetLookup.pollOffsets(registration)
+                : discovery.extendRegistration(registration);
         if (extended != null) {
             registration = extended;
         }

@@ -32,6 +32,7 @@ final class NumberJob implements Job {
     int openReaderCount;
     int partitionCount = 1;
     boolean isDiscoveryFailing;
+    long startOffset;
 
     /** Null while their lookup fails. */
     List<PartitionBoundary> boundaries = List.of();
@@ -116,7 +117,7 @@ final class NumberJob implements Job {
                 throw new ConnectorException("Planned failure");
             }
             return IntStream.range(0, partitionCount)
-                    .mapToObj(partition -> new PartitionOffset(partition, "topic", 0))
+                    .mapToObj(partition -> new PartitionOffset(partition, "topic", startOffset))
                     .toList();
         }
 

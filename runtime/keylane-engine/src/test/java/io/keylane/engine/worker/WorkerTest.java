@@ -132,6 +132,24 @@ class WorkerTest {
     }
 
     @Test
+    void registersAgainOnceStartOffsetIsKnown() {
+        job.startOffset = PartitionOffset.UNKNOWN_OFFSET;
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        cluster.runFor(SETTLE_TIME);
+
+        job.startOffset = 7;
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(coordinator
+                        .registrations
+                        .get("worker-0")
+                        .startPositions()
+                        .get(0)
+                        .offset())
+                .isEqualTo(7);
+    }
+
+    @Test
     void isNotReadyWhileCutOff() {
         startCluster(1, WorkerSettings.createDefault(LIMITS));
         coordinator.startAttempt(2);
