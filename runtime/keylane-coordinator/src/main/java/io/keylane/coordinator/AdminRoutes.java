@@ -5,6 +5,7 @@ import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.monitoring.DashboardAssets;
 import io.keylane.coordinator.raft.RatisLog;
 import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.node.NodeContext;
 import io.keylane.node.admin.AdminHandler;
 import io.keylane.protocol.CheckpointId;
@@ -84,7 +85,7 @@ final class AdminRoutes {
                             new Change.RegisterSavepoint(parseSavepoint(query), isRegistered))));
         }
         addConfirmedRoute("GET", "/checkpoints", query -> {
-            CheckpointId after = query.containsKey("after") ? parseIdentifier(query.get("after")) : null;
+            HistoryPosition after = query.containsKey("after") ? parseIdentifier(query.get("after")) : null;
             int limit = query.containsKey("limit")
                     ? parseNumber(query, "limit", Integer::parseInt)
                     : DEFAULT_CHECKPOINT_LIMIT;
@@ -189,9 +190,9 @@ final class AdminRoutes {
                 parseNumber(query, "attempt", Integer::parseInt), parseNumber(query, "epoch", Long::parseLong));
     }
 
-    private static CheckpointId parseIdentifier(String text) {
+    private static HistoryPosition parseIdentifier(String text) {
         try {
-            return CheckpointId.parseIdentifier(text);
+            return HistoryPosition.parseIdentifier(text);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("after=" + e.getMessage(), e);
         }

@@ -17,6 +17,12 @@ public final class CoordinatorConfiguration {
             "The time between two checkpoints. Output becomes visible once per checkpoint. With auto, 30 to"
                     + " 100 ms: shorter while checkpoints take longer, for a p99 latency of 250 ms.",
             SettingParsers.createOptionalParser("auto", SettingParsers.createDurationParser("5ms", "10m")));
+    public static final Setting<CheckpointMode> CHECKPOINT_MODE = new Setting<>(
+            "checkpoint.mode",
+            "auto",
+            "With aligned, which auto selects, each checkpoint waits for all workers. With elastic, which is experimental,"
+                    + " each worker commits by itself. A change applies from the next attempt.",
+            CheckpointMode::parseMode);
     public static final Setting<Duration> CHECKPOINT_TIMEOUT = new Setting<>(
             "checkpoint.timeout",
             "5s",
@@ -60,6 +66,7 @@ public final class CoordinatorConfiguration {
 
     static final List<Setting<?>> ALL = List.of(
             CHECKPOINT_INTERVAL,
+            CHECKPOINT_MODE,
             CHECKPOINT_TIMEOUT,
             MAX_CHECKPOINTS_IN_PROGRESS,
             CommonSettings.KEY_GROUPS,
@@ -84,7 +91,8 @@ public final class CoordinatorConfiguration {
                                 .orElse(CoordinatorSettings.Checkpoints.DEFAULTS.interval()),
                         configuration.get(CHECKPOINT_TIMEOUT),
                         configuration.get(MAX_CHECKPOINTS_IN_PROGRESS),
-                        configuration.get(CHECKPOINT_INTERVAL).isEmpty()),
+                        configuration.get(CHECKPOINT_INTERVAL).isEmpty(),
+                        configuration.get(CHECKPOINT_MODE)),
                 CoordinatorSettings.Timeouts.DEFAULTS.withFailureDetection(
                         configuration.get(FAILURE_TIMEOUT), configuration.get(SHARD_MOVE_DELAY)),
                 CoordinatorSettings.Balancing.DEFAULTS.withLimits(

@@ -66,11 +66,20 @@ public record CoordinatorSettings(
      *     twice as many epochs are open
      * @param isIntervalAdaptive whether {@code interval} is only the initial value
      */
-    public record Checkpoints(Duration interval, Duration timeout, int maxInProgressCount, boolean isIntervalAdaptive) {
+    public record Checkpoints(
+            Duration interval,
+            Duration timeout,
+            int maxInProgressCount,
+            boolean isIntervalAdaptive,
+            CheckpointMode mode) {
         public static final Checkpoints DEFAULTS = new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8);
 
         public Checkpoints(Duration fixedInterval, Duration timeout, int maxInProgressCount) {
-            this(fixedInterval, timeout, maxInProgressCount, false);
+            this(fixedInterval, timeout, maxInProgressCount, false, CheckpointMode.AUTO);
+        }
+
+        public Checkpoints withMode(CheckpointMode newMode) {
+            return new Checkpoints(interval, timeout, maxInProgressCount, isIntervalAdaptive, newMode);
         }
     }
 

@@ -7,6 +7,7 @@ import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.CheckpointSummary.Outcome;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StopResponse;
+import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
@@ -47,7 +48,7 @@ final class CheckpointTest {
                 .isEqualTo(new StorageJobDirective(
                         job.jobId(), 1, job.getCompleted(), epoch - 1, List.of(), Long.MIN_VALUE, new int[0]));
         assertThat(cluster.getLeader()
-                        .listCheckpoints(null, new CheckpointId(1, 3), 2)
+                        .listCheckpoints(null, HistoryPosition.parseIdentifier("1-3"), 2)
                         .checkpoints())
                 .extracting(CheckpointSummary::identifier)
                 .containsExactly("1-4", "1-5");

@@ -235,6 +235,7 @@ final class ScriptedWorker implements MessageHandler {
                 Arrays.stream(tasks)
                         .mapToLong(task -> hasInputEnded ? watermark : 1000 * watermark + task)
                         .toArray(),
-                EpochSummary.EMPTY);
+                EpochSummary.EMPTY,
+                new int[0]);
     }
 }

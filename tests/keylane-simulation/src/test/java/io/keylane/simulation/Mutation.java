@@ -21,8 +21,7 @@ import javax.tools.ToolProvider;
  * @param original text that occurs exactly once in the class
  */
 record Mutation(String className, String original, String replacement) {
-    /** Compiles the changed class into {@code outputDirectory}, and returns a second copy of the class path with it. */
-    URLClassLoader createClassLoader(Path outputDirectory) throws IOException {
+    private void compileMutant(Path outputDirectory) throws IOException {
         Path sourcePath = Path.of(
                 "../../runtime",
                 "keylane-" + className.substring(0, className.indexOf('.')),
@@ -37,7 +36,13 @@ record Mutation(String className, String original, String replacement) {
         int exitCode = ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, "-proc:none", "-d", outputDirectory.toString(), mutantPath.toString());
         assertThat(exitCode).as("exit code of the compiler").isZero();
+    }
 
+    /** Compiles the changed classes into {@code outputDirectory}, and returns a second copy of the class path with them. */
+    static URLClassLoader createClassLoader(List<Mutation> mutations, Path outputDirectory) throws IOException {
+        for (Mutation mutation : mutations) {
+            mutation.compileMutant(outputDirectory);
+        }
         List<URL> classPath = new ArrayList<>(List.of(outputDirectory.toUri().toURL()));
         for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
             classPath.add(Path.of(entry).toUri().toURL());

@@ -1,18 +1,9 @@
 package io.keylane.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Named.named;
 
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,8 +13,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that the random runs detect bugs: each case breaks one line of production code. */
 class PlantedBugTest {
-    private static final int MAX_SEED_COUNT = 1000;
-
     static Stream<Arguments> createMutations() {
         return Stream.of(
                 createCase(
@@ -82,7 +71,7 @@ class PlantedBugTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("createMutations")
     void detectsPlantedBug(Mutation mutation, String promisePattern, @TempDir Path outputDirectory) throws Exception {
-        assertViolation("runSeed", mutation, promisePattern + ": .*", outputDirectory);
+        MutantRuns.assertViolation("runSeed", List.of(mutation), promisePattern + ": .*", outputDirectory);
     }
 
     /** Runs that end at one checkpoint represent it only together, so a copy must not replace some of them. */
@@ -92,52 +81,14 @@ class PlantedBugTest {
                 "store.lsm.Shard",
                 "run.getEndCheckpoint().equals(oldEnd)",
                 "run.getEndCheckpoint().equals(oldEnd) && (run == view.runs()[0] || oldEnd.equals(CheckpointId.INITIAL))");
-        assertViolation("runStoreSeed", mutation, "P2: .*|.* found replicas that differ", outputDirectory);
+        MutantRuns.assertViolation(
+                "runStoreSeed", List.of(mutation), "P2: .*|.* found replicas that differ", outputDirectory);
     }
 
     @Test
     void detectsFlushThatLeavesEntryCacheOutdated(@TempDir Path outputDirectory) throws Exception {
         Mutation mutation = new Mutation("store.lsm.Flusher", "CachedLookups.updateCells(", "List.of(");
-        assertViolation("runStoreSeed", mutation, "P1: .*", outputDirectory);
-    }
-
-    private static void assertViolation(
-            String methodName, Mutation mutation, String messagePattern, Path outputDirectory) throws Exception {
-        try (URLClassLoader loader = mutation.createClassLoader(outputDirectory)) {
-            Method runSeed = loader.loadClass(RandomRun.class.getName()).getMethod(methodName, long.class);
-
-            List<Callable<String>> runs = LongStream.range(0, MAX_SEED_COUNT)
-                    .<Callable<String>>mapToObj(seed -> () -> {
-                        String message = findViolation(runSeed, seed);
-                        assertThat(message).matches("(?s)" + messagePattern);
-                        return message;
-                    })
-                    .toList();
-            // Unlike a parallel stream, this does not wait for the other running seeds, some of which take many
-            // seconds.
-            ExecutorService executor =
-                    Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
-            try {
-                assertThatCode(() -> executor.invokeAny(runs))
-                        .as("a seed fails with %s", messagePattern)
-                        .doesNotThrowAnyException();
-            } finally {
-                executor.shutdownNow();
-            }
-        }
-    }
-
-    /** Returns the message of the run's failure, or an empty string. */
-    private static String findViolation(Method runSeed, long seed) {
-        try {
-            runSeed.invoke(null, seed);
-            return "";
-        } catch (InvocationTargetException exception) {
-
-            return String.valueOf(exception.getCause().getMessage());
-        } catch (IllegalAccessException exception) {
-            throw new LinkageError("Cannot call " + runSeed, exception);
-        }
+        MutantRuns.assertViolation("runStoreSeed", List.of(mutation), "P1: .*", outputDirectory);
     }
 
     private static Arguments createCase(String name, String promisePattern, Mutation mutation) {

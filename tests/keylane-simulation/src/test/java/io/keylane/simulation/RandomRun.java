@@ -39,6 +39,7 @@ public final class RandomRun {
 
     private static final int BURST_RECORD_COUNT = 300;
     private static final int RUNS_PER_BURST = 16;
+    private static final Duration MAX_WORKER_STALL = Duration.ofMillis(250);
 
     private RandomRun() {}
 
@@ -59,19 +60,25 @@ public final class RandomRun {
 
     /** Adds stalled disks and segments in several parts, from a separate random stream. Every fourth seed has the production store. */
     public static void runStalledDiskSeed(long seed) {
-        runCluster(seed, seed % 4 == 0, false, true);
+        runCluster(seed, seed % 4 == 0, false, true, false);
+    }
+
+    /** Runs with elastic checkpoints and workers that often stall. One seed in eight each has the production store, lost log entries and stalled disks. */
+    public static TestCluster runElasticSeed(long seed) {
+        return runCluster(seed, seed % 8 == 1, seed % 8 == 2, seed % 8 == 3, true);
     }
 
     private static TestCluster runCluster(long seed, boolean usesProductionStore, boolean losesLog) {
-        return runCluster(seed, usesProductionStore, losesLog, false);
+        return runCluster(seed, usesProductionStore, losesLog, false, false);
     }
 
     private static TestCluster runCluster(
-            long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks) {
+            long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks, boolean isElastic) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
-        ClusterConfiguration configuration = ClusterConfiguration.createRandom(random);
+        ClusterConfiguration configuration =
+                isElastic ? createElasticConfiguration(random) : ClusterConfiguration.createRandom(random);
         SplittableRandom stallRandom = new SplittableRandom(~seed);
         if (stallsDisks) {
             WorkerSettings worker = configuration.worker();
@@ -129,6 +136,9 @@ public final class RandomRun {
             if (stallsDisks) {
                 stalls.drawStall();
             }
+            if (isElastic && random.nextBoolean()) {
+                stallWorker(cluster, random);
+            }
         }
         while (stalls.hasActiveStall()) {
             if (!isBounded && cluster.getInput().countUnreadOffsets() < MAX_STALL_BACKLOG_COUNT) {
@@ -145,6 +155,24 @@ public final class RandomRun {
         }
         cluster.waitUntilRecovered();
         return cluster;
+    }
+
+    /** A single worker and chained operators have only aligned epochs, so most runs avoid them. */
+    private static ClusterConfiguration createElasticConfiguration(RandomGenerator random) {
+        ClusterConfiguration configuration = ClusterConfiguration.createRandom(random);
+        boolean isAlwaysAligned = configuration.workerCount() == 1
+                || configuration.program().features().isChained();
+        return isAlwaysAligned && random.nextInt(16) != 0
+                ? createElasticConfiguration(random)
+                : configuration.withElasticCheckpoints();
+    }
+
+    private static void stallWorker(TestCluster cluster, RandomGenerator random) {
+        cluster.getWorkers()
+                .get(random.nextInt(cluster.getWorkers().size()))
+                .stallLoops(
+                        chooseOne(random, "", "task-0"),
+                        cluster.getSimulation().getNanos() + random.nextLong(MAX_WORKER_STALL.toNanos()));
     }
 
     private static void restartStorageNode(TestCluster cluster, RandomGenerator random) {

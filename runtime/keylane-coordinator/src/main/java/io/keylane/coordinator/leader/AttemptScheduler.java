@@ -8,6 +8,7 @@ import io.keylane.coordinator.leader.membership.WorkerExclusions;
 import io.keylane.coordinator.leader.membership.WorkerRegistry;
 import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.planning.AttemptPlanner;
+import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.Change.HaltJob;
@@ -161,13 +162,14 @@ final class AttemptScheduler {
         if (unknownStart != null) {
             return createFailureHalt(job, tracker, unknownStart);
         }
+        Attempt attempt = AttemptPlanner.planAttempt(
+                job,
+                registrations,
+                rescaling.load.getHistory(),
+                !exclusions.listIncidents(job).isEmpty(),
+                tracker::isAlignmentFinished);
         return new StartAttempt(
-                AttemptPlanner.planAttempt(
-                        job,
-                        registrations,
-                        rescaling.load.getHistory(),
-                        !exclusions.listIncidents(job).isEmpty(),
-                        tracker::isAlignmentFinished),
+                context.settings.checkpoints().mode().isElastic(attempt) ? attempt.withElasticEpochs() : attempt,
                 job.storedCatalog().withSchemas(registrations.get(0).schemas()),
                 tracker.declineAll(job, "The attempt ended: " + cause),
                 exclusions.listUnrecordedIncidents(job));

@@ -5,6 +5,7 @@ import io.keylane.coordinator.leader.backup.JobBackups;
 import io.keylane.coordinator.leader.backup.LogLossDetector;
 import io.keylane.coordinator.leader.checkpoint.CheckpointInterval;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
+import io.keylane.coordinator.leader.checkpoint.PartialCommitTimer;
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.leader.checkpoint.StopRequests;
 import io.keylane.coordinator.leader.context.LeaderContext;
@@ -28,6 +29,7 @@ import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
@@ -71,6 +73,7 @@ final class JobController {
     private final WorkerMessenger messenger;
     private final PlacementScheduler placements;
     private final LogLossDetector logLoss;
+    private final PartialCommitTimer partialCommits;
     private final StopRequests stopRequests = new StopRequests();
     private @Nullable CheckpointTracker tracker;
     private EventLoop.@Nullable ScheduledAction intervalAction;
@@ -89,6 +92,7 @@ final class JobController {
         this.workers = new WorkerRegistry(context);
         this.scheduler = new AttemptScheduler(context, workers, storage);
         this.pins = new PinLeases(context);
+        this.partialCommits = new PartialCommitTimer(context.environment.getMainLoop(), this::update);
         this.interval = new CheckpointInterval(context.settings.checkpoints());
         this.scheduledIntervalNanos = interval.getNanos();
         this.backups = new JobBackups(context, storage);
@@ -169,6 +173,7 @@ final class JobController {
                 messenger.repeatAssignment(session, job);
             } else {
                 needsUpdate = getTracker(job).handleReport(workerIndex, report, job) || !session.isAdmitted;
+                schedulePartialCommit(job);
                 if (report.placementVersion() < job.placement().version()) {
                     messenger.sendPlacement(workerName, job);
                 }
@@ -198,6 +203,8 @@ final class JobController {
     /** Announces {@code change}, which has just been applied and has produced {@code job}. */
     void handleCommit(JobRecord job, Change change) {
         getTracker(job).handleCommit(job);
+        partialCommits.cancel();
+        schedulePartialCommit(job);
         CommitLogger.logCommit(job, change);
         if (change instanceof CreateJob) {
             workers.repeatAdmissions(job);
@@ -224,6 +231,7 @@ final class JobController {
         if (intervalAction != null) {
             intervalAction.cancel();
         }
+        partialCommits.cancel();
         skips.failRequests(cause);
         if (deletion != null) {
             deletion.completeExceptionally(cause);
@@ -251,6 +259,14 @@ final class JobController {
         }
         if (job == null) {
             return;
+        }
+        if (!job.recoveryPoint().isAligned()
+                && pins.hasRequest()
+                && (job.lifecycle().needsNewWorker() || workers.getAdmitted().isEmpty())) {
+            pins.failRequests(new IllegalArgumentException(
+                    ("job='%s' has ended at an unaligned checkpoint, so its stored state lacks logged records."
+                                    + " Start a worker of the same job version, and repeat the command")
+                            .formatted(jobName)));
         }
         if (job.lifecycle().isActive()) {
             triggerCheckpoint(job);
@@ -318,7 +334,10 @@ final class JobController {
                         () -> mayAdvance && job.lifecycle().isActive()
                                 ? scheduler.planMergeProgress(job, checkpoints)
                                 : null,
-                        () -> mayAdvance && job.lifecycle().isActive() && !edits.hasEditor()
+                        () -> mayAdvance
+                                        && job.lifecycle().isActive()
+                                        && !(edits.hasEditor()
+                                                && job.recoveryPoint().isAligned())
                                 ? planCheckpoint(job, checkpoints)
                                 : null,
                         () -> scheduler.planLossRecord(job))
@@ -377,7 +396,7 @@ final class JobController {
                             ? checkpoints.getStreamPositions()
                             : job.recoveryPoint().streams());
         }
-        CompleteCheckpoint completion = checkpoints.findCompletion(job, pins.hasRequest());
+        CompleteCheckpoint completion = checkpoints.findCompletion(job, pins.hasRequest(), partialCommits.isDue());
         if (completion != null) {
             return completion;
         }
@@ -389,18 +408,37 @@ final class JobController {
     private boolean isFinishedWithLostWorker(JobRecord job) {
         RecoveryPoint point = job.recoveryPoint();
         return point.isFinished()
+                && point.isAligned()
                 && point.listPendingOutputEpochs(point.publishedEpoch()).isEmpty()
                 && (job.attempt().workers().isEmpty() || workers.findLostWorker(job.attempt()) != null);
     }
 
     private void triggerCheckpoint(JobRecord job) {
         if (getTracker(job).triggerIfDue(job, scheduledIntervalNanos, isEnding(job), pins.hasRequest())) {
+            if (job.attempt().isElastic() && needsAlignedCheckpoint(job)) {
+                getTracker(job).alignTriggeredEpoch();
+            }
             broadcastDirectives(job);
             if (intervalAction != null) {
                 intervalAction.cancel();
             }
             scheduledIntervalNanos = interval.getNanos();
             intervalAction = context.environment.getMainLoop().schedule(scheduledIntervalNanos, this::update);
+        }
+    }
+
+    /** Stops, handovers, pins, edits, imports and the end of the input need a checkpoint without logged records. */
+    private boolean needsAlignedCheckpoint(JobRecord job) {
+        return isEnding(job)
+                || pins.hasRequest()
+                || edits.hasEditor()
+                || isImportRequested.getAsBoolean()
+                || job.recoveryPoint().positions().stream().allMatch(SourcePosition::hasEnded);
+    }
+
+    private void schedulePartialCommit(JobRecord job) {
+        if (getTracker(job).hasWorkerAhead(job)) {
+            partialCommits.startUnlessRunning();
         }
     }
 
@@ -433,6 +471,7 @@ final class JobController {
     private WorkerMessenger.Progress getProgress(JobRecord job) {
         return new WorkerMessenger.Progress(
                 getTracker(job).getTriggeredEpoch(),
+                getTracker(job).getAlignedEpoch(),
                 isEnding(job) || !job.lifecycle().isActive());
     }
 

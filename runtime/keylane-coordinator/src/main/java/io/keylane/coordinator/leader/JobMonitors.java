@@ -15,6 +15,7 @@ import io.keylane.coordinator.monitoring.PhaseMonitor;
 import io.keylane.coordinator.monitoring.ShardHealth;
 import io.keylane.coordinator.monitoring.WorkerObservation;
 import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.CheckpointId;
@@ -86,6 +87,10 @@ final class JobMonitors {
 
     /** Must precede {@link JobController#handleCommit}, which discards the time of the trigger. */
     void handleCompletion(JobController controller, JobRecord job, Change.CompleteCheckpoint completion) {
+        if (Objects.requireNonNull(context.state.getHistory(job.name()).findLastCompleted())
+                .isPartial()) {
+            return;
+        }
         getMonitor(job.name()).handleCompletion(completion);
         CheckpointTracker tracker = controller.getTracker(job);
         long oldestEpoch = tracker.getOldestEpochInProgress();
@@ -97,19 +102,18 @@ final class JobMonitors {
                         job.attempt().workers().size());
     }
 
-    CheckpointsResponse listCheckpoints(String jobName, @Nullable CheckpointId after, int limit) {
-        List<CheckpointSummary> checkpoints = context.state.getHistory(jobName).listCheckpoints(after, limit).stream()
-                .map(Responses::describeCheckpoint)
-                .toList();
+    CheckpointsResponse listCheckpoints(String jobName, @Nullable HistoryPosition after, int limit) {
+        List<StoredCheckpoint> checkpoints = context.state.getHistory(jobName).listCheckpoints(after, limit);
         Map<String, List<PhaseDuration>> phasesByIdentifier = new LinkedHashMap<>();
-        for (CheckpointSummary checkpoint : checkpoints) {
+        for (StoredCheckpoint checkpoint : checkpoints) {
             List<PhaseDuration> phases =
                     getPhases(jobName).findPhases(new CheckpointId(checkpoint.attempt(), checkpoint.epoch()));
-            if (phases != null) {
+            if (phases != null && !checkpoint.isPartial()) {
                 phasesByIdentifier.put(checkpoint.identifier(), phases);
             }
         }
-        return new CheckpointsResponse(jobName, checkpoints, phasesByIdentifier);
+        return new CheckpointsResponse(
+                jobName, checkpoints.stream().map(Responses::describeCheckpoint).toList(), phasesByIdentifier);
     }
 
     void updateProgress(JobController controller) {

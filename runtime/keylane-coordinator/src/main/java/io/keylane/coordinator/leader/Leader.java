@@ -22,6 +22,7 @@ import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.DecommissionNode;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.Command;
+import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
@@ -241,7 +242,7 @@ public final class Leader implements MessageHandler {
     }
 
     /** Returns the oldest {@code limit} checkpoints after {@code after}, or the newest ones if it is null. */
-    public CheckpointsResponse listCheckpoints(@Nullable String jobName, @Nullable CheckpointId after, int limit) {
+    public CheckpointsResponse listCheckpoints(@Nullable String jobName, @Nullable HistoryPosition after, int limit) {
         JobController controller = controllers.findController(jobName);
         String name = controller == null ? "" : controller.jobName;
         return monitors.listCheckpoints(name, after, limit);

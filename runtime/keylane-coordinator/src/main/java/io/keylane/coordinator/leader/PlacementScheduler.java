@@ -51,7 +51,6 @@ final class PlacementScheduler {
     private static boolean isJobDelayed(LeaderContext context, JobRecord job) {
         StoredCheckpoint last = context.state.getHistory(job.name()).findLastCompleted();
         return job.lifecycle().isActive()
-                && (job.decidedEpoch() > job.getCompleted().epoch()
-                        || (last != null && last.durationMillis() > SLOW_CHECKPOINT_MILLIS));
+                && (job.hasDeclinedCheckpoint() || (last != null && last.durationMillis() > SLOW_CHECKPOINT_MILLIS));
     }
 }

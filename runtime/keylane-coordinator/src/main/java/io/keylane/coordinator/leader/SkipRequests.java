@@ -2,6 +2,7 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class SkipRequests {
                     + positions.stream()
                             .collect(
                                     Collectors.groupingBy(SourcePosition::source, TreeMap::new, Collectors.counting()));
-        } else if (position.hasEnded() || record.offset() < position.offset()) {
+        } else if ((position.hasEnded() || record.offset() < position.offset()) && !mayBeLogged(job, record)) {
             return "the job has processed that partition "
                     + (position.hasEnded() ? "to its end" : "up to offset=" + position.offset());
         }
@@ -66,5 +67,14 @@ final class SkipRequests {
                 ? null
                 : "the job has skipped %d records, which is the limit; give it dead letters"
                         .formatted(MAX_SKIPPED_COUNT);
+    }
+
+    /** The record that has failed the job may wait in the exchange log, although the checkpoint covers its offset. */
+    private static boolean mayBeLogged(JobRecord job, SkippedRecord record) {
+        Failure failure = job.lifecycle().failure();
+        return !job.recoveryPoint().isAligned()
+                && failure != null
+                && failure.partition() == record.partition()
+                && failure.offset() == record.offset();
     }
 }

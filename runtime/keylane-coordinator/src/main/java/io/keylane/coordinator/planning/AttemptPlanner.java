@@ -143,7 +143,8 @@ public final class AttemptPlanner {
                 mergeSinkPartitionCounts(job, workers),
                 alignment.formerCounts,
                 listAddedSources(job, positions),
-                alignment.alignments);
+                alignment.alignments,
+                false);
     }
 
     /**
@@ -199,7 +200,8 @@ public final class AttemptPlanner {
                 alone.sinkPartitionCounts(),
                 Map.of(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                false);
     }
 
     /**

@@ -2,6 +2,8 @@ package io.keylane.coordinator.state;
 
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.protocol.AlignmentPlan;
+import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.WorkerEpoch;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.TreeMap;
  * @param formerPartitionCounts as in the assignment
  * @param addedSources those that no checkpoint of workers had when the attempt started
  * @param alignments as in the assignment
+ * @param isElastic as in the assignment
  */
 public record Attempt(
         int number,
@@ -30,10 +33,11 @@ public record Attempt(
         Map<String, Integer> sinkPartitionCounts,
         Map<String, List<Integer>> formerPartitionCounts,
         List<String> addedSources,
-        Map<String, AlignmentPlan> alignments) {
+        Map<String, AlignmentPlan> alignments,
+        boolean isElastic) {
     /** Precedes the first attempt. */
-    static final Attempt NONE =
-            new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of());
+    static final Attempt NONE = new Attempt(
+            0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), false);
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber, List<String> newAddedSources) {
@@ -53,7 +57,8 @@ public record Attempt(
                 sinkPartitionCounts,
                 newFormerPartitionCounts,
                 newAddedSources,
-                alignments);
+                alignments,
+                false);
     }
 
     Attempt withMergeProgress(String source, MergeProgress progress) {
@@ -70,7 +75,8 @@ public record Attempt(
                 sinkPartitionCounts,
                 formerPartitionCounts,
                 addedSources,
-                newAlignments);
+                newAlignments,
+                isElastic);
     }
 
     public AlignmentPlan getAlignment(String source) {
@@ -81,6 +87,22 @@ public record Attempt(
         return alignments.keySet().stream()
                 .filter(source -> getAlignment(source).isMerged())
                 .toList();
+    }
+
+    public Attempt withElasticEpochs() {
+        return new Attempt(
+                number,
+                graphFingerprint,
+                hasSink,
+                workers,
+                keyGroupOwners,
+                partitions,
+                streamCount,
+                sinkPartitionCounts,
+                formerPartitionCounts,
+                addedSources,
+                alignments,
+                true);
     }
 
     public boolean hasWorkerName(String workerName) {
@@ -102,11 +124,27 @@ public record Attempt(
         return -1;
     }
 
-    /** Returns, for each worker, the lowest shard of each of its tasks. Without a sink, there are no output streams. */
+    /** Without a sink, there are no output streams. */
     List<int[]> getOutboxShards() {
-        if (!hasSink) {
-            return List.of();
+        return hasSink ? listLowestShards() : List.of();
+    }
+
+    EpochVector createVector(List<WorkerEpoch> workerEpochs) {
+        int[] taskWorkers = new int[getTaskCount()];
+        for (int workerIndex = 0; workerIndex < workers.size(); workerIndex++) {
+            for (int task : workers.get(workerIndex).tasks()) {
+                taskWorkers[task] = workerIndex;
+            }
         }
+        return new EpochVector(
+                workerEpochs,
+                Arrays.stream(keyGroupOwners).map(task -> taskWorkers[task]).toArray(),
+                listLowestShards(),
+                graphFingerprint);
+    }
+
+    /** Returns, for each worker, the lowest shard of each of its tasks. */
+    private List<int[]> listLowestShards() {
         int[] lowestShards = new int[getTaskCount()];
         for (int shard = keyGroupOwners.length - 1; shard >= 0; shard--) {
             lowestShards[keyGroupOwners[shard]] = shard;

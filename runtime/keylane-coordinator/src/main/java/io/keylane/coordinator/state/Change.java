@@ -11,6 +11,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.StreamPosition;
+import io.keylane.protocol.WorkerEpoch;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,7 @@ public sealed interface Change {
      *
      * @param taskWatermarks the effective watermark of each task of the attempt
      * @param summary null in the entries of the first release
+     * @param workerEpochs empty if the checkpoint is aligned; otherwise {@code checkpoint} has their lowest epoch
      */
     record CompleteCheckpoint(
             CheckpointId checkpoint,
@@ -160,7 +162,8 @@ public sealed interface Change {
             long durationMillis,
             @Nullable EpochSummary summary,
             List<StreamPosition> streams,
-            long visibleEpoch)
+            long visibleEpoch,
+            List<WorkerEpoch> workerEpochs)
             implements JobUpdate {
 
         CompleteCheckpoint withInput(List<SourcePosition> newPositions, long[] newTaskWatermarks) {
@@ -176,12 +179,14 @@ public sealed interface Change {
                     durationMillis,
                     summary,
                     streams,
-                    visibleEpoch);
+                    visibleEpoch,
+                    workerEpochs);
         }
 
         @Override
         public boolean advancesJob(JobRecord job) {
-            return job.lifecycle().isActive() && job.permitsCommit(checkpoint, placementVersion);
+            return job.lifecycle().isActive()
+                    && job.permitsCommit(checkpoint, placementVersion, !workerEpochs.isEmpty());
         }
 
         @Override
@@ -266,6 +271,11 @@ public sealed interface Change {
     /** Starts an attempt without workers, in which an editor writes. All committed output has been published. */
     record StartEdit(long editorId, List<StoredCheckpoint> declined) implements JobUpdate {
         @Override
+        public boolean advancesJob(JobRecord job) {
+            return job.recoveryPoint().isAligned();
+        }
+
+        @Override
         public void dispatchUpdate(Handler handler) {
             handler.handleStartEdit(this);
         }
@@ -279,7 +289,7 @@ public sealed interface Change {
             @Nullable Long maxWatermark) implements JobUpdate {
         @Override
         public boolean advancesJob(JobRecord job) {
-            return job.permitsCommit(checkpoint, placementVersion);
+            return job.permitsCommit(checkpoint, placementVersion, false);
         }
 
         @Override

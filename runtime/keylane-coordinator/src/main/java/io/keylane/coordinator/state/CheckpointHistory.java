@@ -22,14 +22,14 @@ public final class CheckpointHistory {
     IncidentHistory incidents = IncidentHistory.EMPTY;
 
     /** Returns the oldest {@code limit} outcomes after {@code after}, or the newest ones if it is null. */
-    public List<StoredCheckpoint> listCheckpoints(@Nullable CheckpointId after, int limit) {
+    public List<StoredCheckpoint> listCheckpoints(@Nullable HistoryPosition after, int limit) {
         if (after == null) {
             return summaries.stream()
                     .skip(Math.max(0, summaries.size() - limit))
                     .toList();
         }
         return summaries.stream()
-                .filter(summary -> new CheckpointId(summary.attempt(), summary.epoch()).isAfter(after))
+                .filter(summary -> summary.getPosition().isAfter(after))
                 .limit(limit)
                 .toList();
     }
@@ -44,11 +44,14 @@ public final class CheckpointHistory {
         return null;
     }
 
-    void recordUpdate(Change.JobUpdate update, Attempt attempt) {
-        incidents = incidents.applyChange(update, attempt);
+    void recordUpdate(Change.JobUpdate update, JobRecord previous, JobRecord updated) {
+        incidents = incidents.applyChange(update, updated.attempt());
         update.declined().forEach(this::addSummary);
         if (update instanceof CompleteCheckpoint completion) {
-            addSummary(summarizeCompletion(completion));
+            addSummary(summarizeCompletion(
+                    completion,
+                    updated.recoveryPoint().partialCount(),
+                    completion.checkpoint().equals(previous.getCompleted())));
         }
     }
 
@@ -60,10 +63,11 @@ public final class CheckpointHistory {
         }
     }
 
-    private static StoredCheckpoint summarizeCompletion(CompleteCheckpoint completion) {
+    private static StoredCheckpoint summarizeCompletion(
+            CompleteCheckpoint completion, long partialCount, boolean isPartial) {
         CheckpointId checkpoint = completion.checkpoint();
         return new StoredCheckpoint(
-                checkpoint.toString(),
+                new HistoryPosition(checkpoint, isPartial ? partialCount : 0).toString(),
                 checkpoint.attempt(),
                 checkpoint.epoch(),
                 Outcome.COMPLETED,
@@ -73,6 +77,8 @@ public final class CheckpointHistory {
                 completion.positions().stream()
                         .map(position -> new SourceOffset(position.source(), position.partition(), position.offset()))
                         .toList(),
-                "");
+                "",
+                partialCount,
+                isPartial);
     }
 }

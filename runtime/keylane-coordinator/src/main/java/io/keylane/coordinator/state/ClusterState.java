@@ -340,7 +340,7 @@ public final class ClusterState {
             }
             JobRecord updated = job.applyUpdate(update);
             jobs.put(jobName, updated);
-            getHistory(jobName).recordUpdate(update, updated.attempt());
+            getHistory(jobName).recordUpdate(update, job, updated);
             return true;
         }
 

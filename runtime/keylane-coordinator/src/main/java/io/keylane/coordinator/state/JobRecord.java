@@ -2,6 +2,7 @@ package io.keylane.coordinator.state;
 
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.StateCatalog;
@@ -118,22 +119,24 @@ public record JobRecord(
                         attempt.streamCount(),
                         recoveryPoint.outboxShards(),
                         recoveryPoint.publishedEpoch(),
-                        recoveryPoint.streams()));
+                        recoveryPoint.streams()),
+                recoveryPoint.vector());
     }
 
     /** Returns an assignment that continues from the last completed checkpoint, and takes over no output. */
     public Assignment toWarmUpAssignment(Attempt warmUp) {
         return createAssignment(
                 warmUp,
-                new Takeover(warmUp.streamCount(), List.of(), getCompleted().epoch(), List.of()));
+                new Takeover(warmUp.streamCount(), List.of(), getCompleted().epoch(), List.of()),
+                null);
     }
 
-    private Assignment createAssignment(Attempt assigned, Takeover takeover) {
+    private Assignment createAssignment(Attempt assigned, Takeover takeover, @Nullable EpochVector vector) {
         return new Assignment(
                 jobId,
                 instanceId,
                 assigned.number(),
-                getCompleted(),
+                vector == null ? getCompleted() : recoveryPoint.getAttemptParent(),
                 assigned.workers(),
                 assigned.keyGroupOwners(),
                 recoveryPoint.keyGroupWatermarks(),
@@ -145,7 +148,9 @@ public record JobRecord(
                 assigned.sinkPartitionCounts(),
                 skippedRecords,
                 assigned.formerPartitionCounts(),
-                assigned.alignments());
+                assigned.alignments(),
+                assigned.isElastic(),
+                vector);
     }
 
     /** Returns whether {@code update} takes effect on this revision. */
@@ -153,10 +158,31 @@ public record JobRecord(
         return !(lifecycle() instanceof Lifecycle.LogLost) && update.advancesJob(this);
     }
 
-    boolean permitsCommit(CheckpointId checkpoint, int placementVersion) {
+    boolean permitsCommit(CheckpointId checkpoint, int placementVersion, boolean isUnaligned) {
         return checkpoint.attempt() == attempt.number()
-                && checkpoint.epoch() > decidedEpoch
+                && (checkpoint.epoch() > decidedEpoch
+                        || (isUnaligned && checkpoint.equals(getCompleted()) && permitsPartialCheckpoint()))
                 && placementVersion >= recoveryPoint.placementVersion();
+    }
+
+    /** Returns whether a checkpoint may advance some workers without the lowest epoch. After a decline, the history would be out of order. */
+    public boolean permitsPartialCheckpoint() {
+        return attempt.isElastic() && hasAttemptCompletedCheckpoint() && !hasDeclinedCheckpoint();
+    }
+
+    /** Returns whether the attempt has declined a checkpoint since the last completed one. */
+    public boolean hasDeclinedCheckpoint() {
+        return decidedEpoch > getAttemptEpoch();
+    }
+
+    /** Returns the epoch that all workers of the attempt have committed; initially the one before their first. */
+    public long getAttemptEpoch() {
+        return (hasAttemptCompletedCheckpoint() ? getCompleted() : recoveryPoint.getAttemptParent()).epoch();
+    }
+
+    /** Likewise for one worker. */
+    public long getWorkerEpoch(int workerIndex) {
+        return hasAttemptCompletedCheckpoint() ? recoveryPoint.getWorkerEpoch(workerIndex) : getAttemptEpoch();
     }
 
     public JobRecord applyUpdate(Change.JobUpdate update) {

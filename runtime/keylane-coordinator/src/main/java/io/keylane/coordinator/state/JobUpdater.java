@@ -84,7 +84,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 || (start.suspendsRemovedOperators() && hasInputAfterEnd(attempt))) {
             recoveryPoint = recoveryPoint.withRestartedWatermarks(oldOperators);
         }
-        decidedEpoch = job.getCompleted().epoch();
+        decidedEpoch = recoveryPoint.getAttemptParent().epoch();
         lifecycle = lifecycle.needsNewWorker()
                 ? Lifecycle.Active.INITIAL
                 : new Lifecycle.Active(lifecycle.failure(), lifecycle.failureCount());
@@ -187,6 +187,6 @@ final class JobUpdater implements Change.JobUpdate.Handler {
 
     private void startAttemptWithoutWorkers() {
         attempt = attempt.withoutWorkers(attempt.number() + 1, job.listUncheckpointedSources());
-        decidedEpoch = job.getCompleted().epoch();
+        decidedEpoch = recoveryPoint.getAttemptParent().epoch();
     }
 }

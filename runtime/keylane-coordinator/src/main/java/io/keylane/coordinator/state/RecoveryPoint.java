@@ -4,6 +4,7 @@ import io.keylane.api.function.Timer;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.RecordCount;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param attemptRecordCounts those of the checkpoint's attempt
  * @param streams the output stream of each worker of the checkpoint's attempt; empty if unknown
  * @param earlierOutputEpoch the last epoch with output that {@code streams} no longer shows, or 0
+ * @param vector null if the checkpoint is aligned; otherwise {@code checkpoint} has its lowest epoch
+ * @param partialCount the checkpoints of the checkpoint's attempt that have not advanced the lowest epoch
  */
 public record RecoveryPoint(
         CheckpointId checkpoint,
@@ -43,7 +47,9 @@ public record RecoveryPoint(
         List<RecordCount> earlierRecordCounts,
         List<RecordCount> attemptRecordCounts,
         List<StreamPosition> streams,
-        long earlierOutputEpoch) {
+        long earlierOutputEpoch,
+        @Nullable EpochVector vector,
+        long partialCount) {
 
     private record PartitionKey(String source, int partition) {}
 
@@ -60,7 +66,49 @@ public record RecoveryPoint(
                 List.of(),
                 List.of(),
                 List.of(),
+                0,
+                null,
                 0);
+    }
+
+    /** Returns whether the stored state has all effects of the input up to {@code positions}, so that no record waits in a log. */
+    public boolean isAligned() {
+        return vector == null;
+    }
+
+    /** Returns the committed epoch of one worker of the checkpoint's attempt. */
+    public long getWorkerEpoch(int workerIndex) {
+        return vector == null ? checkpoint.epoch() : vector.getWorkerEpoch(workerIndex);
+    }
+
+    public CheckpointId getHighestCommit() {
+        return vector == null ? checkpoint : new CheckpointId(checkpoint.attempt(), vector.getHighestEpoch());
+    }
+
+    /** Returns what the first epoch of a new attempt follows. After an unaligned checkpoint, it pads all shards up to this epoch. */
+    public CheckpointId getAttemptParent() {
+        return vector == null ? checkpoint : new CheckpointId(checkpoint.attempt(), vector.getHighestEpoch() + 1);
+    }
+
+    /** Returns the epoch through which storage may delete outboxes, which also hold the exchange log. */
+    public long getDeletableEpoch() {
+        return vector == null ? publishedEpoch : Math.min(publishedEpoch, vector.getLowestCursor());
+    }
+
+    public int[] computeWorkerLeads() {
+        return vector == null
+                ? new int[0]
+                : computeLeads(IntStream.range(0, vector.workers().size()));
+    }
+
+    public int[] computeShardLeads() {
+        return vector == null ? new int[0] : computeLeads(Arrays.stream(vector.keyGroupWorkers()));
+    }
+
+    private int[] computeLeads(IntStream workerIndexes) {
+        return workerIndexes
+                .map(index -> Math.toIntExact(getWorkerEpoch(index) - checkpoint.epoch()))
+                .toArray();
     }
 
     /** Returns the last completed epoch that may have output, or 0. */
@@ -83,7 +131,8 @@ public record RecoveryPoint(
     private LongStream listOutputEpochs() {
         return streams.isEmpty()
                 ? outboxShards.stream().mapToLong(shards -> checkpoint.epoch())
-                : streams.stream().mapToLong(stream -> Math.min(stream.lastOutputEpoch(), checkpoint.epoch()));
+                : IntStream.range(0, streams.size())
+                        .mapToLong(index -> Math.min(streams.get(index).lastOutputEpoch(), getWorkerEpoch(index)));
     }
 
     public EventTimeState getEventTime() {
@@ -124,7 +173,11 @@ public record RecoveryPoint(
                 checkpoint.attempt() == attempt.number() ? earlierRecordCounts : getRecordCounts(),
                 summary == null ? List.of() : summary.recordCounts(),
                 completion.streams(),
-                getLastOutputEpoch());
+                getLastOutputEpoch(),
+                completion.workerEpochs().isEmpty() ? null : attempt.createVector(completion.workerEpochs()),
+                checkpoint.attempt() == attempt.number()
+                        ? partialCount + (checkpoint.equals(completion.checkpoint()) ? 1 : 0)
+                        : 0);
     }
 
     /** Returns the recovery point at an editor's commit. */
@@ -141,7 +194,9 @@ public record RecoveryPoint(
                 earlierRecordCounts,
                 attemptRecordCounts,
                 List.of(),
-                getLastOutputEpoch());
+                getLastOutputEpoch(),
+                null,
+                0);
         return commit.maxWatermark() == null
                 ? committed
                 : committed.withLoweredWatermarks(commit.maxWatermark(), catalog);
@@ -160,6 +215,8 @@ public record RecoveryPoint(
                 List.of(),
                 List.of(),
                 List.of(),
+                0,
+                null,
                 0);
     }
 
@@ -185,7 +242,9 @@ public record RecoveryPoint(
                 earlierRecordCounts,
                 attemptRecordCounts,
                 streams,
-                earlierOutputEpoch);
+                earlierOutputEpoch,
+                vector,
+                partialCount);
     }
 
     RecoveryPoint withAllOutputPublished(List<StreamPosition> finalStreams) {
@@ -201,7 +260,9 @@ public record RecoveryPoint(
                 earlierRecordCounts,
                 attemptRecordCounts,
                 finalStreams,
-                getLastOutputEpoch());
+                getLastOutputEpoch(),
+                vector,
+                partialCount);
     }
 
     /** Returns this point with the lowest watermark for all operators except {@code keptOperators}. */
@@ -241,7 +302,9 @@ public record RecoveryPoint(
                 earlierRecordCounts,
                 attemptRecordCounts,
                 streams,
-                earlierOutputEpoch);
+                earlierOutputEpoch,
+                vector,
+                partialCount);
     }
 
     private static long[] createLowestWatermarks(int keyGroupCount) {
@@ -252,6 +315,7 @@ public record RecoveryPoint(
 
     private long findFinalEpoch(CompleteCheckpoint completion) {
         boolean isFinal = finalEpoch == 0
+                && completion.workerEpochs().isEmpty()
                 && completion.positions().stream().allMatch(SourcePosition::hasEnded)
                 && Arrays.stream(completion.taskWatermarks())
                         .allMatch(watermark -> watermark == Timer.END_OF_INPUT_MILLIS);

@@ -1,9 +1,13 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.protocol.CheckpointId;
 import java.util.List;
 
 /**
- * The outcome of one checkpoint. {@link io.keylane.coordinator.admin.CheckpointSummary} describes the components.
+ * The outcome of one checkpoint. {@link io.keylane.coordinator.admin.CheckpointSummary} describes most components.
+ *
+ * @param epoch the lowest epoch of any worker
+ * @param partialCount the partial checkpoints of the attempt so far, which have not advanced that epoch
  */
 public record StoredCheckpoint(
         String identifier,
@@ -14,7 +18,12 @@ public record StoredCheckpoint(
         long triggerEpochMillis,
         long completionEpochMillis,
         List<SourceOffset> sourceOffsets,
-        String declineReason) {
+        String declineReason,
+        long partialCount,
+        boolean isPartial) {
+    HistoryPosition getPosition() {
+        return new HistoryPosition(new CheckpointId(attempt, epoch), isPartial ? partialCount : 0);
+    }
 
     public StoredCheckpoint withSourceOffsets(List<SourceOffset> offsets) {
         return new StoredCheckpoint(
@@ -26,7 +35,9 @@ public record StoredCheckpoint(
                 triggerEpochMillis,
                 completionEpochMillis,
                 offsets,
-                declineReason);
+                declineReason,
+                partialCount,
+                isPartial);
     }
 
     /** The ordinals are stored. */

@@ -92,7 +92,8 @@ final class PlanningTest {
                 Map.of(),
                 Map.of(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                false);
 
         TaskLayout layout = SurvivorLayout.planLayout(
                 previous,

@@ -246,7 +246,8 @@ final class ClusterStateTest {
                 Map.of(),
                 Map.of(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                false);
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 
@@ -263,6 +264,7 @@ final class ClusterStateTest {
                 0,
                 EpochSummary.EMPTY,
                 List.of(),
-                0);
+                0,
+                List.of());
     }
 }

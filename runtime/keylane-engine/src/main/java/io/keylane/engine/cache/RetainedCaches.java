@@ -23,7 +23,11 @@ public final class RetainedCaches {
         StateCache cache;
         if (previous != null && isDirectSuccessor(assignment, previous.assignment())) {
             cache = previous.cache();
-            cache.rollBack(assignment.parent().epoch(), shard -> assignment.keyGroupOwners()[shard] == taskIndex);
+            cache.rollBack(
+                    assignment.parent().epoch(),
+                    shard -> assignment.keyGroupOwners()[shard] == taskIndex
+                            ? assignment.getShardParent(shard).epoch()
+                            : Long.MIN_VALUE);
         } else {
             cache = new StateCache(budgetBytes, assignment.parent().epoch());
         }

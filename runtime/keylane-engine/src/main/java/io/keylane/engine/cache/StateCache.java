@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /**
  * A write-back cache that appends serialized entries to pages and evicts the oldest page. A hit on an old page copies
@@ -98,14 +98,14 @@ public final class StateCache {
     }
 
     /**
-     * Prepares the cache for an attempt that continues from {@code parentEpoch}. It drops the entries that later epochs have
-     * written, and those of other shards.
+     * Prepares the cache for an attempt that continues from {@code parentEpoch}. It drops each entry that was written after the
+     * epoch that {@code getValidEpoch} returns for its shard, which is {@link Long#MIN_VALUE} for that of another task.
      */
-    void rollBack(long parentEpoch, IntPredicate isOwnedShard) {
+    void rollBack(long parentEpoch, IntToLongFunction getValidEpoch) {
         for (CachePage page : pages.getPages()) {
             for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
                 if (!page.hasFlag(offset, CachePage.UNINDEXED)
-                        && (page.getEpoch(offset) > parentEpoch || !isOwnedShard.test(page.getShard(offset)))) {
+                        && page.getEpoch(offset) > getValidEpoch.applyAsLong(page.getShard(offset))) {
                     page.addFlags(offset, CachePage.UNINDEXED);
                     index.removeEntry(page.getHash(offset), PageLog.getAddress(page, offset));
                 }

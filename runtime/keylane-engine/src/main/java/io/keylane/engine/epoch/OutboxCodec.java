@@ -14,9 +14,14 @@ import net.jpountz.lz4.LZ4Factory;
  * empty | format version (1 byte), uncompressed length (variable-width), Zstandard frame
  * </pre>
  *
- * Version 1 has an LZ4 block instead of the frame. Small outboxes are written in it.
+ * Version 1 has an LZ4 block instead of the frame. Small outboxes are written in it. Version 3 adds the exchange log:
+ *
+ * <pre>
+ * 3 (1 byte), length of the output (variable-width), output as above, exchange log as above
+ * </pre>
  */
 public final class OutboxCodec {
+    private static final int LOG_FORMAT_VERSION = 3;
     private static final int FORMAT_VERSION = 2;
     private static final int LZ4_FORMAT_VERSION = 1;
 
@@ -26,6 +31,18 @@ public final class OutboxCodec {
     private static final LZ4Compressor LZ4 = LZ4Factory.fastestInstance().fastCompressor();
 
     private OutboxCodec() {}
+
+    public static byte[] encodeOutbox(byte[] records, byte[] exchangeLog) {
+        byte[] output = encodeOutbox(records);
+        if (exchangeLog.length == 0) {
+            return output;
+        }
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(LOG_FORMAT_VERSION);
+        writer.writeSizedBytes(output, 0, output.length);
+        writer.writeBytes(encodeOutbox(exchangeLog));
+        return writer.toByteArray();
+    }
 
     public static byte[] encodeOutbox(byte[] records) {
         if (records.length == 0) {
@@ -43,6 +60,24 @@ public final class OutboxCodec {
     }
 
     public static byte[] decodeOutbox(byte[] stored) {
+        return decodeSection(
+                hasExchangeLog(stored) ? new ByteReader(stored, 1, stored.length - 1).readSizedBytes() : stored);
+    }
+
+    public static byte[] decodeExchangeLog(byte[] stored) {
+        if (!hasExchangeLog(stored)) {
+            return new byte[0];
+        }
+        ByteReader reader = new ByteReader(stored, 1, stored.length - 1);
+        reader.skipBytes(reader.readVarInt());
+        return decodeSection(reader.readBytes(reader.getRemainingBytes()));
+    }
+
+    private static boolean hasExchangeLog(byte[] stored) {
+        return stored.length > 0 && stored[0] == LOG_FORMAT_VERSION;
+    }
+
+    private static byte[] decodeSection(byte[] stored) {
         if (stored.length == 0) {
             return stored;
         }
@@ -53,7 +88,7 @@ public final class OutboxCodec {
             return Compression.decompressBytes(stored, reader.getPosition(), recordBytes);
         } else if (version != LZ4_FORMAT_VERSION) {
             throw new IllegalStateException(
-                    "Outbox has formatVersion=%d, expected %d".formatted(version, FORMAT_VERSION));
+                    "Outbox has formatVersion=%d, expected 1 to %d".formatted(version, LOG_FORMAT_VERSION));
         }
         byte[] records = new byte[reader.readVarInt()];
         int length = LZ4Factory.safeInstance()

@@ -15,13 +15,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's end of the exchange in one attempt.
  *
  * <pre>
- * local tasks -> sendAligner -> PeerBuffer per worker -> PeerStream -> TaskDelivery -> local tasks
+ * local tasks -> sendAligner -> PeerBuffer per worker -> PeerStream -> ExchangeInbox -> TaskDelivery -> local tasks
  * </pre>
  *
  * The local worker's buffer needs no stream. Chunks and barriers never wait for credit, so a closed epoch always arrives.
@@ -49,6 +50,9 @@ public final class Exchange {
     private final EpochAligner sendAligner;
     private final TaskDelivery delivery;
 
+    /** Null if all epochs are aligned. */
+    private final @Nullable ExchangeInbox inbox;
+
     private long sentEpochBytes;
     private long latestWatermark = Long.MIN_VALUE;
     private long latestIdleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
@@ -71,7 +75,8 @@ public final class Exchange {
             ExchangeSettings settings,
             int flowCount,
             long outputCreditBytes,
-            long maxInitialRecordCount) {
+            long maxInitialRecordCount,
+            boolean isElastic) {
         this.loop = environment.getMainLoop();
         this.locations = new TaskLocations(assignment.workers());
         this.settings = settings;
@@ -86,6 +91,7 @@ public final class Exchange {
         long firstEpoch = assignment.parent().epoch() + 1;
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
         delivery = new TaskDelivery(locations, localTasks, firstEpoch);
+        inbox = isElastic ? new ExchangeInbox(locations, workerIndex, flowCount, delivery) : null;
         var sender = new ExchangeMessage.Sender(assignment.jobId(), assignment.attempt(), workerIndex, exchangeIndex);
         for (int peerIndex = 0; peerIndex < locations.getWorkerCount(); peerIndex++) {
             addPeer(environment, sender, peerIndex, flowCount);
@@ -107,11 +113,41 @@ public final class Exchange {
     /** Records that a local task has finished further {@link PendingBytes} from one worker. */
     public void returnInputCredit(int localIndex, int flowIndex, int senderIndex, long byteCount) {
         credit.returnInputCredit(localIndex, flowIndex, senderIndex, byteCount);
+        if (inbox != null) {
+            inbox.addFinishedBytes(localIndex, flowIndex, senderIndex, byteCount);
+        }
     }
 
     /** Sets how many unfinished {@link PendingBytes} a local task accepts from all workers. */
     public void setInputLimit(int localIndex, int flowIndex, long byteCount) {
         credit.setInputLimit(localIndex, flowIndex, byteCount);
+        if (inbox != null) {
+            inbox.setLimit(localIndex, flowIndex, byteCount);
+        }
+    }
+
+    /** Sends records from the exchange log of an earlier attempt, before any output of the local tasks. */
+    public void replayChunks(List<RecordChunk> chunks) {
+        emitOutput(0, sendAligner.getOpenEpoch(), chunks, Long.MIN_VALUE, WatermarkEncoding.NO_IDLE_LIMIT, false);
+    }
+
+    /** Makes the open epochs up to {@code epoch} wait for the barriers of all workers. */
+    public void alignEpochs(long epoch) {
+        if (inbox != null) {
+            inbox.alignEpochs(epoch);
+        }
+    }
+
+    /** Receives the committed epoch of each worker. */
+    public void raiseCommittedEpochs(IntToLongFunction getCommittedEpoch) {
+        if (inbox != null) {
+            inbox.raiseCommittedEpochs(getCommittedEpoch);
+        }
+    }
+
+    /** Returns the {@code cursorLags} for the acknowledgment of the next epoch. */
+    public int[] takeCursorLags() {
+        return inbox == null ? new int[0] : inbox.takeCursorLags();
     }
 
     /** Receives a message of this attempt. */
@@ -138,7 +174,9 @@ public final class Exchange {
             return "the barrier of task " + locations.getTasks(workerIndex)[sendAligner.findUnclosedInput()];
         }
         if (delivery.getOpenEpoch() <= epoch) {
-            return "the barrier of " + locations.getWorkerName(delivery.findUnclosedSender());
+            return "the barrier of "
+                    + locations.getWorkerName(
+                            inbox == null ? delivery.findUnclosedSender() : inbox.findAwaitedSender());
         }
         return null;
     }
@@ -170,7 +208,15 @@ public final class Exchange {
         }
         element.chunks().forEach(chunk -> credit.recordReceivedChunk(senderIndex, chunk));
         credit.applyGrants(senderIndex, element.grants());
-        delivery.deliverElement(senderIndex, element);
+        if (inbox == null) {
+            delivery.deliverElement(senderIndex, element);
+            return;
+        }
+        // The token separates large records by epoch.
+        if (senderIndex == workerIndex && ring != null && ring.isLimiting()) {
+            inbox.alignEpochs(element.epoch());
+        }
+        inbox.addElement(senderIndex, element);
     }
 
     private void flushInBatch(PeerBuffer buffer) {

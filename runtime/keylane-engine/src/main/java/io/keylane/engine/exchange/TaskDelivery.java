@@ -28,19 +28,30 @@ final class TaskDelivery {
     }
 
     void deliverElement(int senderIndex, StreamElement element) {
-        for (RecordChunk chunk : element.chunks()) {
-            localTasks.get(locations.getLocalIndex(chunk.task())).receiveChunk(senderIndex, chunk);
-        }
         if (element.closesEpoch()) {
             jobBytesByEpoch.merge(element.epoch(), element.epochBytes(), Long::sum);
         }
-        aligner.addInput(
+        deliverChunks(
                 senderIndex,
                 element.epoch(),
-                List.of(),
+                element.chunks(),
                 element.watermark(),
                 element.idleLimit(),
                 element.closesEpoch());
+    }
+
+    /** Delivers a sender's chunks, then its watermark, then its barrier if {@code closesEpoch}. */
+    void deliverChunks(
+            int senderIndex,
+            long epoch,
+            List<RecordChunk> chunks,
+            long watermark,
+            long idleLimit,
+            boolean closesEpoch) {
+        for (RecordChunk chunk : chunks) {
+            localTasks.get(locations.getLocalIndex(chunk.task())).receiveChunk(senderIndex, chunk);
+        }
+        aligner.addInput(senderIndex, epoch, List.of(), watermark, idleLimit, closesEpoch);
     }
 
     /** Returns the epoch after the last barrier that the tasks have received. */

@@ -46,7 +46,7 @@ final class StreamTakeover {
             BiConsumer<Transaction, Runnable> publisher,
             Runnable onFinished) {
         this.assignment = assignment;
-        this.parent = assignment.parent();
+        this.parent = assignment.getStreamParent(streamIndex);
         this.streamIndex = streamIndex;
         this.pageReader = pageReader;
         this.maxTransactionBytes = maxTransactionBytes;
@@ -172,7 +172,7 @@ final class StreamTakeover {
     private boolean isBeyondParent(StreamProgress progress) {
         long lastTouchedEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
         return progress.attempt() > parent.attempt()
-                ? progress.epoch() != parent.epoch() + 1 || progress.recordIndex() > 0
+                ? progress.epoch() != assignment.parent().epoch() + 1 || progress.recordIndex() > 0
                 : lastTouchedEpoch > parent.epoch();
     }
 

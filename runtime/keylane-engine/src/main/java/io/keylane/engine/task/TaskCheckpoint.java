@@ -36,11 +36,12 @@ public record TaskCheckpoint(
         }
     }
 
-    /** Compresses the outbox into the segment of the lowest shard. Any thread may call it. */
-    public TaskCheckpoint withStoredOutbox() {
+    /** Compresses the outbox and {@code exchangeLog} into the segment of the lowest shard. Any thread may call it. */
+    public TaskCheckpoint withStoredOutbox(byte[] exchangeLog) {
         List<Segment> storedSegments = new ArrayList<>(segments);
         Segment first = segments.get(0);
-        storedSegments.set(0, new Segment(first.shard(), first.entries(), OutboxCodec.encodeOutbox(outbox)));
+        storedSegments.set(
+                0, new Segment(first.shard(), first.entries(), OutboxCodec.encodeOutbox(outbox, exchangeLog)));
         return withSegments(storedSegments);
     }
 

@@ -3,6 +3,7 @@ package io.keylane.engine.worker;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.output.Publisher;
+import io.keylane.engine.replay.ExchangeReplay;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -29,6 +30,7 @@ final class Attempt {
     private final AttemptComponents components;
     private final WorkerContext context;
     private final long startNanos;
+    private final int workerIndex;
 
     private final ControlMessage.Assignment assignment;
     private final Runnable onReportChanged;
@@ -52,13 +54,15 @@ final class Attempt {
         this.context = context;
         this.startNanos = context.environment().getMainLoop().getNanos();
         this.assignment = assignment;
+        this.workerIndex = workerIndex;
         isWarmUp = context.isWarmUp();
         this.onReportChanged = onReportChanged;
         components = new AttemptComponents(
                 context,
                 assignment,
                 workerIndex,
-                (group, localIndex, exchangeIndex) -> new TaskEventRelay(group, this, localIndex, exchangeIndex),
+                (group, localIndex, exchangeIndex, log) ->
+                        new TaskEventRelay(group, this, localIndex, exchangeIndex, log),
                 new PublisherEvents(),
                 this::handleDurableEpoch);
         router = new AttemptRouter(context.environment().getTransport(), components);
@@ -71,6 +75,12 @@ final class Attempt {
     void start() {
         router.registerEndpoints();
         components.publisher.start();
+        components.padding.padShards(
+                components.clientContext, assignment, components.listKeyGroups(), context.registry());
+        if (assignment.parentVector() != null) {
+            // The replay gets the first epoch for itself, so that no new record passes a logged one.
+            triggerEpochs(triggeredEpoch + 1);
+        }
     }
 
     void startTasks() {
@@ -83,7 +93,19 @@ final class Attempt {
                             source, unused -> AlignmentTracker.forSource(source, assignment)));
         }
 
-        components.groups.forEach(TaskGroup::start);
+        Runnable startGroups = () -> components.groups.forEach(TaskGroup::start);
+        if (assignment.parentVector() == null) {
+            startGroups.run();
+        } else {
+            // The tasks' first watermarks and barriers must follow the replayed records.
+            new ExchangeReplay(
+                            assignment,
+                            context.job().graphs().get(0).listSourceNames(),
+                            components.outboxReader,
+                            getExchange(0)::replayChunks,
+                            startGroups)
+                    .start(workerIndex);
+        }
     }
 
     /** {@code isNowStopping} comes from the newest directive, which {@code directive} need not be. */
@@ -93,20 +115,32 @@ final class Attempt {
         components.publisher.setStopping(isStopping);
         components.stager.raiseCommonCommit(directive.completed());
         updatePause();
-        if (directive.completed().attempt() == assignment.attempt()
-                && directive.completed().epoch() > completedEpoch) {
-            completedEpoch = directive.completed().epoch();
+        if (directive.completed().attempt() == assignment.attempt()) {
+            completeEpochs(directive.getCommittedEpoch(workerIndex));
+            getExchange(0).raiseCommittedEpochs(directive::getCommittedEpoch);
+        }
+        getExchange(0).alignEpochs(directive.alignedEpoch());
+        triggerEpochs(directive.triggeredEpoch());
+    }
+
+    private void triggerEpochs(long epoch) {
+        if (epoch > triggeredEpoch) {
+            components.phases.recordTrigger(triggeredEpoch + 1, epoch);
+            triggeredEpoch = epoch;
+            alignments.values().forEach(alignment -> alignment.sampleReaders(triggeredEpoch));
+            components.tasks.forEach(task -> task.triggerCheckpoint(triggeredEpoch));
+        }
+    }
+
+    private void completeEpochs(long epoch) {
+        if (epoch > completedEpoch) {
+            completedEpoch = epoch;
+            components.padding.close();
             components.phases.recordStepThrough(PhaseRecorder.Step.COMPLETED, completedEpoch);
             components.collector.completeCheckpoint(completedEpoch);
             components.tasks.forEach(task -> task.completeCheckpoint(completedEpoch));
             components.publisher.completeCheckpoint(completedEpoch);
             recordVisibleEpoch();
-        }
-        if (directive.triggeredEpoch() > triggeredEpoch) {
-            components.phases.recordTrigger(triggeredEpoch + 1, directive.triggeredEpoch());
-            triggeredEpoch = directive.triggeredEpoch();
-            alignments.values().forEach(alignment -> alignment.sampleReaders(triggeredEpoch));
-            components.tasks.forEach(task -> task.triggerCheckpoint(triggeredEpoch));
         }
     }
 

@@ -3,9 +3,12 @@ package io.keylane.engine.worker;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.exchange.ExchangeReceiver;
+import io.keylane.engine.exchange.TaskLocations;
 import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.output.Publisher;
+import io.keylane.engine.replay.EpochPadding;
+import io.keylane.engine.replay.ExchangeLog;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.message.ControlMessage;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, connects and closes the parts of one {@link Attempt}. Thread ownership: the main loop. */
 final class AttemptComponents {
@@ -28,7 +32,7 @@ final class AttemptComponents {
 
     /** Creates the listener of one task and exchange. */
     interface RelayFactory {
-        TaskEventRelay createRelay(TaskGroup group, int localIndex, int exchangeIndex);
+        TaskEventRelay createRelay(TaskGroup group, int localIndex, int exchangeIndex, @Nullable ExchangeLog log);
     }
 
     final ControlMessage.Assignment assignment;
@@ -38,9 +42,11 @@ final class AttemptComponents {
     /** One, unless the job has chained keyed operators. */
     final List<Exchange> exchanges = new ArrayList<>();
 
+    final ClientContext clientContext;
     final PageReader outboxReader;
     final Publisher publisher;
     final EpochStager stager;
+    final EpochPadding padding = new EpochPadding();
     final EpochCollector collector;
     final PhaseRecorder phases;
     private final Map<Integer, TaskHandle> tasksByIndex = new LinkedHashMap<>();
@@ -57,6 +63,9 @@ final class AttemptComponents {
         phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
         WorkerSettings settings = context.settings();
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
+        // Chained operators sort the records of one epoch from all workers.
+        boolean isElastic = assignment.isElastic() && exchangeCount == 1;
+        var locations = new TaskLocations(assignment.workers());
         int taskCount = assignment.workers().get(workerIndex).tasks().length;
         context.threads().startAttempt();
         LargeRecordBudget largeRecords = context.effectBudget()
@@ -69,7 +78,11 @@ final class AttemptComponents {
             int localIndex = tasks.size();
             TaskGroup group = groups.get(context.threads().getThreadIndex(localIndex));
             List<TaskEventRelay> listeners = IntStream.range(0, exchangeCount)
-                    .mapToObj(exchangeIndex -> relays.createRelay(group, localIndex, exchangeIndex))
+                    .mapToObj(exchangeIndex -> relays.createRelay(
+                            group,
+                            localIndex,
+                            exchangeIndex,
+                            isElastic ? new ExchangeLog(locations, workerIndex) : null))
                     .toList();
             var task =
                     new TaskHandle(context, group, assignment, localIndex, taskIndex, listeners, phases, largeRecords);
@@ -91,17 +104,18 @@ final class AttemptComponents {
                     settings.exchange(),
                     InputFlows.countSourceFlows(context.job().graphs().get(0)),
                     outputCreditBytes,
-                    context.replayMarks().computeInitialRecordCount(context.effectBudget())));
+                    context.replayMarks().computeInitialRecordCount(context.effectBudget()),
+                    isElastic));
         }
         exchanges.get(0).connectTokenRing(largeRecords.getTokenRing());
         var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), MAIN_LOOP_CLIENT_INDEX);
-        var clientContext =
+        clientContext =
                 new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client());
         outboxReader = new PageReader(clientContext, assignment.placement());
         stager = new EpochStager(
                 clientContext,
                 listKeyGroups().toArray(),
-                assignment.parent(),
+                EpochPadding.getPaddedParent(assignment),
                 assignment.placement(),
                 context.registry());
         publisher = new Publisher(
@@ -114,7 +128,8 @@ final class AttemptComponents {
                 settings.publisher(),
                 publisherListener);
 
-        collector = new EpochCollector(tasks.size(), assignment.parent().epoch() + 1, stager, onDurableEpoch);
+        collector =
+                new EpochCollector(tasks.size(), assignment, stager, exchanges.get(0)::takeCursorLags, onDurableEpoch);
     }
 
     /** Returns the worker's key groups, in order. */
@@ -135,6 +150,7 @@ final class AttemptComponents {
     void close(Runnable onTaskClosed) {
         callReaders(ReplicaReader::close);
         stager.close();
+        padding.close();
         tasks.forEach(task -> task.close(onTaskClosed));
         exchanges.forEach(Exchange::close);
         publisher.close();

@@ -36,6 +36,7 @@ final class AttemptRouter {
             placement.nodes().forEach(transport::registerEndpoint);
             components.outboxReader.updatePlacement(placement);
             components.stager.updatePlacement(placement);
+            components.padding.updatePlacement(placement);
             components.callReaders(reader -> reader.updatePlacement(placement));
         }
     }
@@ -64,6 +65,7 @@ final class AttemptRouter {
             } else if (client.index() == AttemptComponents.MAIN_LOOP_CLIENT_INDEX) {
                 components.outboxReader.handleResponse(response);
                 components.stager.handleResponse(nodeName, response);
+                components.padding.handleResponse(nodeName, response);
             }
         }
     }

@@ -3,12 +3,16 @@ package io.keylane.engine.worker;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages an epoch when all tasks of a worker have drained it, and creates its acknowledgment when it is durable.
@@ -17,6 +21,8 @@ import java.util.function.Consumer;
  */
 final class EpochCollector {
     private final EpochStager stager;
+    private final boolean isElastic;
+    private final Supplier<int[]> takeCursorLags;
     private final Consumer<List<TaskCheckpoint>> onDurable;
     private final List<ArrayDeque<TaskCheckpoint>> checkpointsByTask = new ArrayList<>();
     private final ArrayDeque<EpochAcknowledgment> acknowledgments = new ArrayDeque<>();
@@ -26,14 +32,22 @@ final class EpochCollector {
 
     private long nextStagedEpoch;
     private long nextEpoch;
+    private @Nullable EpochAcknowledgment committedAcknowledgment;
     private List<SourcePosition> completedPositions = List.of();
 
     /** {@code onDurable} receives the checkpoints of each acknowledged epoch, in task order and without segments. */
-    EpochCollector(int taskCount, long firstEpoch, EpochStager stager, Consumer<List<TaskCheckpoint>> onDurable) {
+    EpochCollector(
+            int taskCount,
+            ControlMessage.Assignment assignment,
+            EpochStager stager,
+            Supplier<int[]> takeCursorLags,
+            Consumer<List<TaskCheckpoint>> onDurable) {
         this.stager = stager;
         this.onDurable = onDurable;
-        nextStagedEpoch = firstEpoch;
-        nextEpoch = firstEpoch;
+        this.takeCursorLags = takeCursorLags;
+        isElastic = assignment.isElastic();
+        nextStagedEpoch = assignment.parent().epoch() + 1;
+        nextEpoch = nextStagedEpoch;
         for (int localIndex = 0; localIndex < taskCount; localIndex++) {
             checkpointsByTask.add(new ArrayDeque<>());
         }
@@ -54,7 +68,7 @@ final class EpochCollector {
     void completeCheckpoint(long epoch) {
         stager.completeCheckpoint(epoch);
         while (!acknowledgments.isEmpty() && acknowledgments.getFirst().epoch() <= epoch) {
-            acknowledgments.removeFirst();
+            committedAcknowledgment = acknowledgments.removeFirst();
             completedPositions = acknowledgedPositions.removeFirst();
         }
     }
@@ -66,9 +80,10 @@ final class EpochCollector {
         return positions;
     }
 
-    /** Returns the acknowledgments after the last completed checkpoint. */
+    /** Returns the acknowledgments after the last committed one, and that one too if a partial checkpoint may repeat it. */
     List<EpochAcknowledgment> getAcknowledgments() {
-        return List.copyOf(acknowledgments);
+        return Stream.concat(Stream.ofNullable(isElastic ? committedAcknowledgment : null), acknowledgments.stream())
+                .toList();
     }
 
     /** Returns the oldest epoch that is not acknowledged. */
@@ -113,7 +128,8 @@ final class EpochCollector {
                 placementVersion,
                 positions.stream().map(position -> position.withIdentity("")).toList(),
                 checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray(),
-                TaskCheckpoint.combineSummaries(checkpoints)));
+                TaskCheckpoint.combineSummaries(checkpoints),
+                takeCursorLags.get()));
         onDurable.accept(checkpoints);
     }
 }

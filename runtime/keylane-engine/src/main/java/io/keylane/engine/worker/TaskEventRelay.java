@@ -1,11 +1,13 @@
 package io.keylane.engine.worker;
 
 import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.replay.ExchangeLog;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Moves the events of one task and exchange from the task's loop to the main loop, until the attempt is closed. */
 final class TaskEventRelay implements TaskListener {
@@ -19,8 +21,11 @@ final class TaskEventRelay implements TaskListener {
     private final Attempt attempt;
     private final int localIndex;
     private final int exchangeIndex;
+    private final @Nullable ExchangeLog log;
 
-    TaskEventRelay(TaskGroup group, Attempt attempt, int localIndex, int exchangeIndex) {
+    /** {@code log} is null if all epochs are aligned. */
+    TaskEventRelay(TaskGroup group, Attempt attempt, int localIndex, int exchangeIndex, @Nullable ExchangeLog log) {
+        this.log = log;
         this.group = group;
         this.attempt = attempt;
         this.localIndex = localIndex;
@@ -34,6 +39,9 @@ final class TaskEventRelay implements TaskListener {
             attempt.getPhases().recordStep(PhaseRecorder.Step.BARRIER_EMITTED, epoch);
         }
         List<ExchangeMessage.RecordChunk> ownedChunks = List.copyOf(chunks);
+        if (log != null) {
+            log.addChunks(ownedChunks, closesEpoch);
+        }
         executeUnlessClosed(
                 () -> getExchange().emitOutput(localIndex, epoch, ownedChunks, watermark, idleLimit, closesEpoch));
     }
@@ -51,11 +59,12 @@ final class TaskEventRelay implements TaskListener {
     @Override
     public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
         attempt.getPhases().recordStep(PhaseRecorder.Step.DRAINED, checkpoint.epoch());
-        int outboxBytes = checkpoint.outbox().length;
+        byte[] loggedChunks = log == null ? new byte[0] : log.takeEpoch();
+        long outboxBytes = (long) checkpoint.outbox().length + loggedChunks.length;
         if (outboxBytes >= MIN_OFFLOADED_BYTES && outboxBytes <= MAX_OFFLOADED_BYTES) {
-            executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint.withStoredOutbox()));
+            executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint.withStoredOutbox(loggedChunks)));
         } else {
-            TaskCheckpoint stored = checkpoint.withStoredOutbox();
+            TaskCheckpoint stored = checkpoint.withStoredOutbox(loggedChunks);
             executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, stored));
         }
     }

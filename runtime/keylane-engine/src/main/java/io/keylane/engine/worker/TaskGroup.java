@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.replay.ParentFloorTransport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
@@ -30,7 +31,7 @@ final class TaskGroup {
         reader = new ReplicaReader(
                 new ClientContext(
                         loop,
-                        context.environment().getTransport(),
+                        ParentFloorTransport.wrapTransport(context.environment().getTransport(), assignment),
                         client,
                         context.settings().client()),
                 Math.max(1, taskCount),

@@ -78,7 +78,8 @@ final class WarmUp {
         report.acknowledgments()
                 .forEach(acknowledgment -> completed = new CheckpointId(attemptNumber, acknowledgment.epoch()));
         attempt.applyDirective(
-                new ControlMessage.WorkerDirective(0, 0, attemptNumber, completed.epoch() + 1, completed, false, 0, ""),
+                new ControlMessage.WorkerDirective(
+                        0, 0, attemptNumber, completed.epoch() + 1, completed, false, 0, "", 0, new int[0]),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

@@ -42,11 +42,11 @@ class StateCacheTest {
         writeValue(cache, new DirtyEntries(1), "overwritten", "1");
         writeValue(cache, new DirtyEntries(2), "overwritten", "2");
 
-        cache.rollBack(1, shard -> true);
+        cache.rollBack(1, shard -> 1);
         assertThat(findValue(cache, "committed")).isEqualTo("1");
         assertThat(findValue(cache, "overwritten")).isNull();
 
-        cache.rollBack(1, shard -> false);
+        cache.rollBack(1, shard -> Long.MIN_VALUE);
         assertThat(findValue(cache, "committed")).isNull();
     }
 

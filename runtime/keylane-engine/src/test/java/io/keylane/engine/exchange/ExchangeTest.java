@@ -234,7 +234,7 @@ class ExchangeTest {
             }
             SimulatedNode node = cluster.startNode("worker-" + workerIndex);
             var exchange = new Exchange(
-                    node, assignment, workerIndex, 0, localTasks, settings, 1, budgetBytes, Long.MAX_VALUE);
+                    node, assignment, workerIndex, 0, localTasks, settings, 1, budgetBytes, Long.MAX_VALUE, false);
             node.getTransport().setHandler(new MessageHandler() {
                 @Override
                 public void handleMessage(String senderName, Message message) {

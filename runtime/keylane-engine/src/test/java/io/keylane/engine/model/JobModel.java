@@ -87,7 +87,8 @@ public final class JobModel {
             List<SourcePosition> positions,
             long[] newKeyGroupWatermarks,
             EventTimeState eventTime,
-            List<Observation> outputs) {
+            List<Observation> outputs,
+            boolean isAligned) {
         if (positions.stream().map(SourcePosition::partition).distinct().count() != offsets.length) {
             throw new PromiseViolation(P2, "positions=%s must have partitionCount=%d", positions, offsets.length);
         }
@@ -113,7 +114,7 @@ public final class JobModel {
         keys.forEach((operatorKey, model) -> {
             int keyGroup = getKeyGroup(operatorKey.key());
             ShardState shard = shards.get(keyGroup);
-            model.checkCut(getOperatorWatermark(eventTime, operatorKey.operator(), keyGroup));
+            model.checkCut(getOperatorWatermark(eventTime, operatorKey.operator(), keyGroup), isAligned);
             long expiryWatermark = Math.min(model.getWatermark(), highestSourceWatermark);
             shard.keyWatermarks().put(List.of(operatorKey.operator(), operatorKey.key()), expiryWatermark);
             shard.entries()
@@ -121,7 +122,7 @@ public final class JobModel {
                             model.streamEntries().filter(entry -> !entry.isExpired(expiryWatermark))));
         });
         windowsByKey.forEach((key, model) ->
-                model.checkCut(getOperatorWatermark(eventTime, WindowProgram.OPERATOR, getKeyGroup(key))));
+                model.checkCut(getOperatorWatermark(eventTime, WindowProgram.OPERATOR, getKeyGroup(key)), isAligned));
         return shards.stream().map(this::compactState).toList();
     }
 
@@ -146,7 +147,7 @@ public final class JobModel {
         return IntStream.range(0, offsets.length)
                         .allMatch(partition -> offsets[partition] == input.getEndOffset(partition))
                 && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == delayWatermark(inputWatermark))
-                && keys.values().stream().noneMatch(KeyModel::hasProcessingTimers);
+                && keys.values().stream().noneMatch(model -> model.hasProcessingTimers() || model.hasPendingRecords());
     }
 
     /** Returns whether the last checkpoint covers the end of all partitions, and so leaves no timer. */

@@ -53,14 +53,21 @@ final class KeyModel {
         }
     }
 
-    /** Checks that the checkpoint is an exact cut, with {@code checkpointWatermark} for the key's operator and key group. */
-    void checkCut(long checkpointWatermark) {
+    /**
+     * Checks that the checkpoint is an exact cut, with {@code checkpointWatermark} for the key's operator and key group. Unless it {@code
+     * isAligned}, the key may lack its last records of each partition, but then also their watermarks.
+     */
+    void checkCut(long checkpointWatermark, boolean isAligned) {
         if (!expectedOutputs.isEmpty()) {
             throw new PromiseViolation(P2, "The checkpoint lacks the output %s", expectedOutputs.peek());
         }
         for (Queue<PendingRecord> records : pendingRecords.values()) {
-            if (!records.isEmpty()) {
+            if (!records.isEmpty() && isAligned) {
                 throw new PromiseViolation(P2, "The offsets cover %s, which has no output", records.peek());
+            } else if (!records.isEmpty()
+                    && checkpointWatermark > records.peek().priorWatermark()) {
+                throw new PromiseViolation(
+                        P4, "checkpointWatermark=%d has passed %s", checkpointWatermark, records.peek());
             }
         }
         if (checkpointWatermark < watermark) {
@@ -76,6 +83,10 @@ final class KeyModel {
 
     long getWatermark() {
         return watermark;
+    }
+
+    boolean hasPendingRecords() {
+        return !pendingRecords.values().stream().allMatch(Queue::isEmpty);
     }
 
     boolean hasProcessingTimers() {

@@ -78,10 +78,14 @@ final class WindowModel {
     }
 
     /** Checks that no record is lost in the windows that are due at {@code watermark}. */
-    void checkCut(long watermark) {
+    void checkCut(long watermark, boolean isAligned) {
         long latestMillis =
                 entriesByName.values().stream().mapToLong(Entry::getTime).max().orElse(0);
         openEntries.removeIf(entry -> {
+            if (!isAligned && watermark <= entry.priorWatermark()) {
+                // The record may still be in the exchange log.
+                return false;
+            }
             if (program.windows() instanceof Windows.Sessions sessions) {
                 boolean isReported = firingsByEntry.containsKey(entry) || lateEntries.contains(entry);
                 require(isReported || watermark < latestMillis + sessions.gapMillis(), "is in a session", entry);

@@ -259,7 +259,8 @@ final class TaskCluster {
                 formerPartitionCounts,
                 formerPartitionCounts.keySet().stream()
                         .collect(Collectors.toMap(
-                                source -> source,
-                                source -> new AlignmentPlan(List.of(), true, MergeProgress.INITIAL))));
+                                source -> source, source -> new AlignmentPlan(List.of(), true, MergeProgress.INITIAL))),
+                false,
+                null);
     }
 }

@@ -126,7 +126,7 @@ final class TaskHost {
         public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
             durableChannel.send(() -> client.runUnlessClosed(() -> {
                 assertThat(checkpoint.epoch()).as("acknowledged epoch").isEqualTo(++acknowledgedEpoch);
-                checkpoints.put(checkpoint.epoch(), checkpoint.withStoredOutbox());
+                checkpoints.put(checkpoint.epoch(), checkpoint.withStoredOutbox(new byte[0]));
                 cluster.scheduleCommit();
             }));
         }

@@ -163,7 +163,7 @@ class TaskPropertyTest {
                 .flatMap(outbox -> EncodingSink.decodeOutbox(outbox, Observation::read).stream())
                 .toList();
         List<JobModel.ShardState> shards = model.checkCheckpoint(
-                checkpoint.positions(), checkpoint.keyGroupWatermarks(), checkpoint.eventTime(), outputs);
+                checkpoint.positions(), checkpoint.keyGroupWatermarks(), checkpoint.eventTime(), outputs, true);
         for (int shard = 0; shard < shards.size(); shard++) {
             List<StoredEntry> entries =
                     StoredEntry.decodeEntries(cluster.storage.readLatestEntries(shard), cluster.catalog);

@@ -74,7 +74,9 @@ final class ScriptedCoordinator implements MessageHandler {
                 boundary == null ? Map.of() : Map.of("input", List.of(1)),
                 boundary == null
                         ? Map.of()
-                        : Map.of("input", new AlignmentPlan(List.of(boundary), false, MergeProgress.INITIAL)));
+                        : Map.of("input", new AlignmentPlan(List.of(boundary), false, MergeProgress.INITIAL)),
+                false,
+                null);
         triggeredEpoch = completed.epoch();
     }
 
@@ -116,7 +118,9 @@ final class ScriptedCoordinator implements MessageHandler {
                                 completed,
                                 isStopping,
                                 historyId,
-                                assignment.jobInstanceId()));
+                                assignment.jobInstanceId(),
+                                0,
+                                new int[0]));
                 sendMessage(senderName, assignment);
             }
         }

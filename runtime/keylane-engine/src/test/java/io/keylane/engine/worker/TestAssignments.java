@@ -41,6 +41,8 @@ public final class TestAssignments {
                 Map.of(),
                 List.of(),
                 Map.of(),
-                Map.of());
+                Map.of(),
+                false,
+                null);
     }
 }

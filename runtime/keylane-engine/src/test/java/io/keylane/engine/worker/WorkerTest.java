@@ -204,7 +204,8 @@ class WorkerTest {
         takeCheckpoint();
         job.appendRecords(10);
         coordinator.sendMessage(
-                "worker-0", new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false, 0, ""));
+                "worker-0",
+                new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0]));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);
@@ -229,7 +230,8 @@ class WorkerTest {
         workers.get(0)
                 .handleMessage(
                         "coordinator",
-                        new ControlMessage.WorkerDirective(0, 0, 0, 0, CheckpointId.INITIAL, false, 0, ""));
+                        new ControlMessage.WorkerDirective(
+                                0, 0, 0, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0]));
         coordinator.historyId = 7;
         coordinator.triggeredEpoch = 1;
         cluster.runFor(SETTLE_TIME);

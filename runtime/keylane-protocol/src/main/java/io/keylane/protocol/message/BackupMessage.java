@@ -18,11 +18,18 @@ public sealed interface BackupMessage extends Message {
      * How far a job's state has advanced.
      *
      * @param isHalted whether the job has stopped or failed, which only a new attempt ends; it orders otherwise equal positions
+     * @param partialCount orders the checkpoints that have the same {@code completed}
      */
     record BackupPosition(
-            int jobId, long revision, int attempt, CheckpointId completed, int placementVersion, boolean isHalted) {
+            int jobId,
+            long revision,
+            int attempt,
+            CheckpointId completed,
+            int placementVersion,
+            boolean isHalted,
+            long partialCount) {
         public BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
-            this(jobId, revision, attempt, completed, placementVersion, false);
+            this(jobId, revision, attempt, completed, placementVersion, false, 0);
         }
 
         /** Ignores {@code revision}, which a log with lost entries uses again. */
@@ -36,7 +43,9 @@ public sealed interface BackupMessage extends Message {
 
         private boolean includesProgress(BackupPosition other) {
             return attempt >= other.attempt
-                    && !other.completed.isAfter(completed)
+                    && (completed.equals(other.completed)
+                            ? partialCount >= other.partialCount
+                            : completed.isAfter(other.completed))
                     && placementVersion >= other.placementVersion;
         }
     }

@@ -6,6 +6,7 @@ import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.GraphVertex;
@@ -19,6 +20,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.StreamPosition;
+import io.keylane.protocol.WorkerEpoch;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -177,13 +179,19 @@ public sealed interface ControlMessage extends Message {
      * @param placementVersion the lowest placement version under which a task counted this epoch's quorum
      * @param positions the worker's source partitions at the barrier, without the identities, which the attempt has
      * @param taskWatermarks the effective watermark of each of the worker's tasks, in task order
+     * @param cursorLags see {@link WorkerEpoch}
      */
     record EpochAcknowledgment(
             long epoch,
             int placementVersion,
             List<SourcePosition> positions,
             long[] taskWatermarks,
-            EpochSummary summary) {}
+            EpochSummary summary,
+            int[] cursorLags) {
+        public WorkerEpoch toWorkerEpoch() {
+            return new WorkerEpoch(epoch, cursorLags);
+        }
+    }
 
     /** See {@link io.keylane.api.connector.ReaderAlignment}. */
     record AlignmentReport(boolean isFinished, @Nullable MergeProgress mergeProgress, boolean hasBacklog) {}
@@ -292,6 +300,8 @@ public sealed interface ControlMessage extends Message {
      * @param sinkPartitionCounts by target; all tasks use the same, so a key changes its partition only between attempts
      * @param formerPartitionCounts by source, its counts before the additions that its readers may not have passed, ascending
      * @param alignments how the attempt reads those sources
+     * @param isElastic whether each worker may commit its epochs without the others
+     * @param parentVector null if the last checkpoint is aligned. Otherwise {@code parent} follows its highest epoch, and is not committed
      */
     record Assignment(
             int jobId,
@@ -309,10 +319,26 @@ public sealed interface ControlMessage extends Message {
             Map<String, Integer> sinkPartitionCounts,
             List<SkippedRecord> skippedRecords,
             Map<String, List<Integer>> formerPartitionCounts,
-            Map<String, AlignmentPlan> alignments)
+            Map<String, AlignmentPlan> alignments,
+            boolean isElastic,
+            @Nullable EpochVector parentVector)
             implements ControlMessage {
         public AlignmentPlan getAlignment(String source) {
             return alignments.getOrDefault(source, AlignmentPlan.NONE);
+        }
+
+        /** Returns the committed checkpoint from which {@code shard} continues. */
+        public CheckpointId getShardParent(int shard) {
+            return parentVector == null
+                    ? parent
+                    : new CheckpointId(parent.attempt(), parentVector.getShardEpoch(shard));
+        }
+
+        /** Returns the checkpoint through which the takeover must publish one output stream. */
+        public CheckpointId getStreamParent(int streamIndex) {
+            return parentVector == null || streamIndex >= parentVector.workers().size()
+                    ? parent
+                    : new CheckpointId(parent.attempt(), parentVector.getWorkerEpoch(streamIndex));
         }
 
         public Assignment withDiscardedInstanceIds(List<String> instanceIds) {
@@ -337,7 +363,9 @@ public sealed interface ControlMessage extends Message {
                     sinkPartitionCounts,
                     skippedRecords,
                     formerPartitionCounts,
-                    alignments);
+                    alignments,
+                    isElastic,
+                    parentVector);
         }
     }
 
@@ -354,6 +382,8 @@ public sealed interface ControlMessage extends Message {
      *     and sequence number
      * @param historyId as in a {@link StorageDirective}; attempts start again in each history
      * @param jobInstanceId empty if the job does not exist
+     * @param alignedEpoch workers align their open epochs up to this one
+     * @param workerLeads by worker, its committed epochs after {@code completed}; empty if the checkpoint is aligned
      */
     record WorkerDirective(
             long term,
@@ -363,8 +393,14 @@ public sealed interface ControlMessage extends Message {
             CheckpointId completed,
             boolean isStopping,
             long historyId,
-            String jobInstanceId)
-            implements ControlMessage {}
+            String jobInstanceId,
+            long alignedEpoch,
+            int[] workerLeads)
+            implements ControlMessage {
+        public long getCommittedEpoch(int workerIndex) {
+            return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);
+        }
+    }
 
     /**
      * The state of one job on a storage node.

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +33,20 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     /** Marks the exceptions that may restart the job. */
     public static final String INJECTED_FAULT_MARKER = "InjectedFault";
 
+    private record ShardCheckpoint(int shard, CheckpointId checkpoint) {}
+
     private final RestartChecker restarts = new RestartChecker();
     private final Program program;
     private final InputGenerator input;
     private final StagingObserver staging = new StagingObserver();
     private final OutputChecker outputs = new OutputChecker();
-    private final List<CheckpointId> committedEpochs = new ArrayList<>(List.of(CheckpointId.INITIAL));
-    private final Map<CheckpointId, List<JobModel.ShardState>> expectedStates = new HashMap<>();
+
+    /** By shard and epoch. */
+    private final Map<Integer, List<CheckpointId>> committedEpochs = new HashMap<>();
+
+    private final Map<ShardCheckpoint, JobModel.ShardState> expectedStates = new HashMap<>();
+    private CheckpointId completed = CheckpointId.INITIAL;
+    private int unalignedRecoveryCount;
     private final Map<Integer, Runnable> erasuresByAttempt = new HashMap<>();
 
     /** The last epoch of the restore that has created the job, or -1. The model has no state for these epochs. */
@@ -72,6 +80,17 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             continueAfterRestore(revision.getCompleted());
         }
         restarts.checkRevision(revision);
+        boolean isPartial = job != null
+                && revision.recoveryPoint().partialCount() > job.recoveryPoint().partialCount();
+        if (job != null && !revision.recoveryPoint().isAligned()) {
+            unalignedRecoveryCount +=
+                    revision.attempt().number() > job.attempt().number() ? 1 : 0;
+            if (revision.pins().size() > job.pins().size()
+                    && revision.pins().contains(revision.getCompleted())
+                    && !job.pins().contains(revision.getCompleted())) {
+                throw new PromiseViolation(P2, "The unaligned checkpoint=%s is pinned", revision.getCompleted());
+            }
+        }
         job = revision;
 
         if (model == null && !revision.attempt().workers().isEmpty()) {
@@ -81,7 +100,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                     revision.recoveryPoint().positions(),
                     revision.placement().getShardCount());
         }
-        if (!revision.getCompleted().equals(getCompleted())) {
+        if (isPartial || !revision.getCompleted().equals(completed)) {
             checkCheckpoint(revision.recoveryPoint());
         }
         if (revision.recoveryPoint().isFinished() && !(isCaughtUp() && model.isFinished())) {
@@ -106,16 +125,15 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         if (checkpoint.epoch() < restoredEpoch) {
             return;
         }
-        if (checkpoint.epoch() >= committedEpochs.size()
-                || !checkpoint.equals(committedEpochs.get((int) checkpoint.epoch()))) {
+        List<CheckpointId> epochs = getCommittedEpochs(shard);
+        if (checkpoint.epoch() >= epochs.size() || !checkpoint.equals(epochs.get((int) checkpoint.epoch()))) {
             throw new PromiseViolation(P2, "%s has applied checkpoint=%s, which is not committed", holder, checkpoint);
         }
-        List<JobModel.ShardState> shards = expectedStates.get(checkpoint);
-        if (shards != null) {
-            shards.get(shard)
-                    .checkEntries(
-                            StoredEntry.decodeEntries(entries, job.catalog()),
-                            holder + " at shard=" + shard + " checkpoint=" + checkpoint);
+        JobModel.ShardState expected = expectedStates.get(new ShardCheckpoint(shard, checkpoint));
+        if (expected != null) {
+            expected.checkEntries(
+                    StoredEntry.decodeEntries(entries, job.catalog()),
+                    holder + " at shard=" + shard + " checkpoint=" + checkpoint);
         }
     }
 
@@ -129,7 +147,12 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     }
 
     public CheckpointId getCompleted() {
-        return committedEpochs.get(committedEpochs.size() - 1);
+        return completed;
+    }
+
+    /** Returns the attempts that have started from an unaligned checkpoint. */
+    public int getUnalignedRecoveryCount() {
+        return unalignedRecoveryCount;
     }
 
     public RestartChecker getRestarts() {
@@ -165,12 +188,15 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
 
     /** The restored job must have exactly the state of the last checkpoint of the job that it replaces. */
     private void continueAfterRestore(CheckpointId restored) {
-        List<JobModel.ShardState> savedState = expectedStates.get(getCompleted());
+        Map<ShardCheckpoint, JobModel.ShardState> savedStates = Map.copyOf(expectedStates);
         restoredEpoch = restored.epoch();
-        committedEpochs.clear();
-        committedEpochs.addAll(Collections.nCopies((int) restoredEpoch + 1, restored));
         expectedStates.clear();
-        expectedStates.put(restored, savedState);
+        for (int shard = 0; shard < job.placement().getShardCount(); shard++) {
+            committedEpochs.put(shard, new ArrayList<>(Collections.nCopies((int) restoredEpoch + 1, restored)));
+            expectedStates.put(
+                    new ShardCheckpoint(shard, restored), savedStates.get(new ShardCheckpoint(shard, completed)));
+        }
+        completed = restored;
         erasuresByAttempt.clear();
         staging.forgetSegments();
     }
@@ -179,17 +205,41 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         CheckpointId checkpoint = point.checkpoint();
         erasuresByAttempt.getOrDefault(checkpoint.attempt(), () -> {}).run();
         List<Observation> observations = new ArrayList<>();
-        for (long epoch = committedEpochs.size(); epoch <= checkpoint.epoch(); epoch++) {
-            committedEpochs.add(new CheckpointId(checkpoint.attempt(), epoch));
-            observations.addAll(staging.getOutputs(getCompleted(), point.keyGroupWatermarks().length));
+        int shardCount = point.keyGroupWatermarks().length;
+        List<CheckpointId> commits = IntStream.range(0, shardCount)
+                .mapToObj(shard -> point.vector() == null
+                        ? checkpoint
+                        : new CheckpointId(checkpoint.attempt(), point.vector().getShardEpoch(shard)))
+                .toList();
+        for (long epoch = completed.epoch() + 1;
+                epoch <= Collections.max(commits).epoch();
+                epoch++) {
+            var next = new CheckpointId(checkpoint.attempt(), epoch);
+            for (int shard = 0; shard < shardCount; shard++) {
+                if (epoch == getCommittedEpochs(shard).size() && !next.isAfter(commits.get(shard))) {
+                    getCommittedEpochs(shard).add(next);
+                    observations.addAll(staging.getOutputs(next, shard));
+                }
+            }
         }
-        if (!checkpoint.equals(getCompleted())) {
-            throw new PromiseViolation(P2, "checkpoint=%s was committed after %s", checkpoint, getCompleted());
+        for (int shard = 0; shard < shardCount; shard++) {
+            CheckpointId last =
+                    getCommittedEpochs(shard).get(getCommittedEpochs(shard).size() - 1);
+            if (!commits.get(shard).equals(last)) {
+                throw new PromiseViolation(
+                        P2, "shard=%d has committed checkpoint=%s after %s", shard, commits.get(shard), last);
+            }
         }
-        expectedStates.put(
-                checkpoint,
-                model.checkCheckpoint(
-                        point.positions(), point.keyGroupWatermarks(), point.getEventTime(), observations));
+        completed = checkpoint;
+        List<JobModel.ShardState> states = model.checkCheckpoint(
+                point.positions(), point.keyGroupWatermarks(), point.getEventTime(), observations, point.isAligned());
+        for (int shard = 0; shard < shardCount; shard++) {
+            expectedStates.put(new ShardCheckpoint(shard, commits.get(shard)), states.get(shard));
+        }
         outputs.addCommittedOutputs(observations);
+    }
+
+    private List<CheckpointId> getCommittedEpochs(int shard) {
+        return committedEpochs.computeIfAbsent(shard, unused -> new ArrayList<>(List.of(CheckpointId.INITIAL)));
     }
 }

@@ -98,15 +98,12 @@ public final class StagingObserver {
         }
     }
 
-    /** Returns the output of one epoch that a completed checkpoint covers. */
-    List<Observation> getOutputs(CheckpointId checkpoint, int shardCount) {
-        Map<Integer, byte[]> shardOutboxes = outboxes.getOrDefault(checkpoint, Map.of());
-        if (shardOutboxes.size() != shardCount) {
-            throw new PromiseViolation(
-                    P2, "checkpoint=%s is committed, but only shards=%s were sent", checkpoint, shardOutboxes.keySet());
+    /** Returns the output of one segment that a completed checkpoint covers. */
+    List<Observation> getOutputs(CheckpointId checkpoint, int shard) {
+        byte[] outbox = outboxes.getOrDefault(checkpoint, Map.of()).get(shard);
+        if (outbox == null) {
+            throw new PromiseViolation(P2, "checkpoint=%s is committed, but shard=%d was not sent", checkpoint, shard);
         }
-        return shardOutboxes.values().stream()
-                .flatMap(outbox -> EncodingSink.decodeOutbox(outbox, Observation::read).stream())
-                .toList();
+        return EncodingSink.decodeOutbox(outbox, Observation::read);
     }
 }

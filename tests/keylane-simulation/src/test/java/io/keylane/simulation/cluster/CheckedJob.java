@@ -10,6 +10,8 @@ import io.keylane.engine.model.InputRecord;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.SimulatedService;
 import io.keylane.simulation.check.PromiseChecker;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
@@ -22,6 +24,11 @@ public final class CheckedJob {
 
     /** The argument of the workers that start from now on. Two versions never run together. */
     int version;
+
+    final Map<String, Integer> versionsByFingerprint = new HashMap<>();
+
+    /** Whether an upgrade after an unaligned checkpoint was refused, so that {@code version} has been lowered. */
+    boolean isRolledBack;
 
     /** Whether no worker may start. */
     boolean isSuspended;
@@ -64,6 +71,8 @@ public final class CheckedJob {
         return job != null
                 && job.instanceId().equals(expected.instanceId())
                 && job.getCompleted().equals(expected.getCompleted())
+                && job.recoveryPoint().partialCount()
+                        == expected.recoveryPoint().partialCount()
                 && job.attempt().number() >= expected.attempt().number()
                 && job.placement().version() >= expected.placement().version()
                 && !(job.lifecycle() instanceof Lifecycle.LogLost);

@@ -2,6 +2,7 @@ package io.keylane.simulation.cluster;
 
 import static io.keylane.engine.model.Choices.chooseOne;
 
+import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.engine.exchange.ExchangeSettings;
 import io.keylane.engine.model.Features;
@@ -189,11 +190,20 @@ public record ClusterConfiguration(
     }
 
     public ClusterConfiguration withBalancing(CoordinatorSettings.Balancing balancing) {
+        return withCoordinator(coordinator.checkpoints(), balancing);
+    }
+
+    public ClusterConfiguration withElasticCheckpoints() {
+        return withCoordinator(coordinator.checkpoints().withMode(CheckpointMode.ELASTIC), coordinator.balancing());
+    }
+
+    private ClusterConfiguration withCoordinator(
+            CoordinatorSettings.Checkpoints checkpoints, CoordinatorSettings.Balancing balancing) {
         var newCoordinator = new CoordinatorSettings(
                 coordinator.keyGroupCount(),
                 coordinator.expectedWorkerCount(),
                 coordinator.expectedStorageNodeCount(),
-                coordinator.checkpoints(),
+                checkpoints,
                 coordinator.timeouts(),
                 balancing);
         return new ClusterConfiguration(

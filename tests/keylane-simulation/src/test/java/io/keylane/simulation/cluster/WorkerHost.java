@@ -2,8 +2,11 @@ package io.keylane.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.CheckpointMode;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
+import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Worker}. */
 public final class WorkerHost extends Host {
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+    private static final String UNALIGNED_REFUSAL = "has ended at an unaligned checkpoint";
 
     private final TestCluster cluster;
     private final CheckedJob job;
@@ -29,6 +33,12 @@ public final class WorkerHost extends Host {
         this.job = job;
         this.cluster = cluster;
         addLoopDelay("output", cluster.getConfiguration().maxPublishDelay());
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (message instanceof ControlMessage.WorkerRegistration registration && senderName.equals(name)) {
+                job.versionsByFingerprint.putIfAbsent(registration.graphFingerprint(), processVersion);
+            }
+            return message;
+        });
     }
 
     @Override
@@ -85,12 +95,23 @@ public final class WorkerHost extends Host {
 
     /** A worker for which no key group is left, or whose version is replaced, exits, and a supervisor restarts it. */
     private void handleRefusal(String reason) {
+        EpochVector vector = job.getChecker().findJob() == null
+                ? null
+                : job.getChecker().findJob().recoveryPoint().vector();
+        if (vector != null && reason.contains(UNALIGNED_REFUSAL)) {
+            // The operator follows the message.
+            job.version = job.versionsByFingerprint.get(vector.graphFingerprint());
+            job.isRolledBack = true;
+        }
+        boolean isElastic =
+                cluster.getConfiguration().coordinator().checkpoints().mode() == CheckpointMode.ELASTIC;
         assertThat(reason)
                 .as("reason for refusing %s", getName())
                 .containsAnyOf(
                         "more tasks than its keyGroupCount",
-                        job.version > 0 ? "shared arguments differ" : "more tasks",
-                        processVersion < job.version ? "with another version" : "more tasks");
+                        isElastic && job.versionsByFingerprint.size() > 1 ? UNALIGNED_REFUSAL : "more tasks",
+                        job.version > 0 || job.isRolledBack ? "shared arguments differ" : "more tasks",
+                        processVersion < job.version || job.isRolledBack ? "with another version" : "more tasks");
         kill();
         isRefused = true;
         cluster.getSimulation().schedule(RESTART_DELAY.toNanos(), this::start);

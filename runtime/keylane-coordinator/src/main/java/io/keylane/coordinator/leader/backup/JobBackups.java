@@ -215,7 +215,8 @@ public final class JobBackups {
                 job.attempt().number(),
                 job.getCompleted(),
                 job.placement().version(),
-                job.lifecycle().needsNewWorker() || job.lifecycle() instanceof Lifecycle.LogLost);
+                job.lifecycle().needsNewWorker() || job.lifecycle() instanceof Lifecycle.LogLost,
+                job.recoveryPoint().partialCount());
     }
 
     private static List<String> listHolders(JobRecord job) {

@@ -4,7 +4,10 @@ import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds nodes that have acted on commands that the leader's log lacks, for one job. */
@@ -51,7 +54,18 @@ public final class LogLossDetector {
         return job == null
                 ? report.attempt() > 0
                 : report.attempt() > job.attempt().number()
-                        || (report.attempt() > 0
-                                && report.publishedEpoch() > job.getCompleted().epoch());
+                        || (report.attempt() > 0 && report.publishedEpoch() > findPublishableEpoch(report, job));
+    }
+
+    private static long findPublishableEpoch(WorkerReport report, JobRecord job) {
+        if (job.recoveryPoint().isAligned() || report.attempt() != job.attempt().number()) {
+            return job.recoveryPoint().getAttemptParent().epoch();
+        }
+        List<AssignedWorker> workers = job.attempt().workers();
+        return IntStream.range(0, workers.size())
+                .filter(index -> workers.get(index).incarnation() == report.incarnation())
+                .mapToLong(job::getWorkerEpoch)
+                .findFirst()
+                .orElse(job.getAttemptEpoch());
     }
 }

@@ -11,10 +11,12 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StreamPosition;
+import io.keylane.protocol.WorkerEpoch;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,9 @@ public final class CheckpointTracker {
     /** Memory pressure shortens the interval to this fraction while checkpoints are in progress. */
     private static final int EARLY_TRIGGER_DIVISOR = 4;
 
+    /** For this long, the workers of an elastic attempt get triggers although one of them commits none. */
+    private static final Duration MAX_LEAD = Duration.ofSeconds(2);
+
     private final LeaderContext context;
     private final EventLoop loop;
     private final CoordinatorSettings.Checkpoints settings;
@@ -64,6 +70,9 @@ public final class CheckpointTracker {
 
     private long triggeredEpoch;
     private long lastTriggerNanos;
+
+    /** The last epoch that this leader has asked the workers of an elastic attempt to align. */
+    private long alignedEpoch;
     /** The last epoch of a requested stop, or -1. */
     private long stopEpoch = -1;
 
@@ -83,6 +92,22 @@ public final class CheckpointTracker {
 
     public long getTriggeredEpoch() {
         return triggeredEpoch;
+    }
+
+    public long getAlignedEpoch() {
+        return alignedEpoch;
+    }
+
+    /** Makes the epoch that has just been triggered an aligned one. */
+    public void alignTriggeredEpoch() {
+        alignedEpoch = triggeredEpoch;
+    }
+
+    /** Returns whether a partial checkpoint may be possible. */
+    public boolean hasWorkerAhead(JobRecord job) {
+        return job.permitsPartialCheckpoint()
+                && IntStream.range(0, workers.size())
+                        .anyMatch(index -> workers.get(index).acknowledgedEpoch > job.getWorkerEpoch(index));
     }
 
     public long getOldestEpochInProgress() {
@@ -108,7 +133,7 @@ public final class CheckpointTracker {
         boolean isRoutine =
                 worker.isTakeoverComplete && report.failure() == null && !report.needsCheckpoint() && stopEpoch < 0;
         boolean wasAwaited = worker.acknowledgedEpoch <= job.decidedEpoch();
-        worker.mergeReport(report, job.decidedEpoch());
+        worker.mergeReport(report, job.getWorkerEpoch(workerIndex));
         if (report.triggeredEpoch() > triggeredEpoch) {
             // Another leader triggered it, at an unknown time after the trigger of the last completed checkpoint.
             StoredCheckpoint previous = context.state.getHistory(job.name()).findLastCompleted();
@@ -122,15 +147,23 @@ public final class CheckpointTracker {
     public void handleCommit(JobRecord job) {
         advanceTriggeredEpoch(job.decidedEpoch());
         triggers.headMap(job.decidedEpoch(), true).clear();
+        // A commit of an earlier leader may be ahead of the reports. No later one may fall behind it.
+        for (int index = 0; index < workers.size(); index++) {
+            workers.get(index).discardAcknowledgments(job.getWorkerEpoch(index));
+        }
     }
 
     /** Triggers the next epoch if it is due, and returns whether it did. A stop triggers exactly one more. */
     public boolean triggerIfDue(JobRecord job, long regularIntervalNanos, boolean isStopping, boolean isUrgent) {
-        if (!isStopping) {
+        // The last epoch is unaligned if another leader has triggered it first.
+        if (!isStopping
+                || (job.getCompleted().epoch() >= triggeredEpoch
+                        && !job.recoveryPoint().isAligned())) {
             stopEpoch = -1;
         }
-        long inProgressCount = triggeredEpoch - job.decidedEpoch();
-        long openCount = triggeredEpoch - job.getCompleted().epoch();
+        long leadingEpoch = findLeadingEpoch(job);
+        long inProgressCount = triggeredEpoch - Math.max(leadingEpoch, job.decidedEpoch());
+        long openCount = triggeredEpoch - leadingEpoch;
         boolean isAtLimit = inProgressCount >= settings.maxInProgressCount()
                 || (inProgressCount > 0 && openCount >= 2L * settings.maxInProgressCount());
         if (isAtLimit || stopEpoch >= 0 || !haveAllReported()) {
@@ -155,13 +188,23 @@ public final class CheckpointTracker {
         return true;
     }
 
-    /** Returns whether the last checkpoint of a stop has completed, and all its output is visible. */
-    public boolean isStopPublished(JobRecord job) {
-        return stopEpoch >= 0 && job.getCompleted().epoch() >= triggeredEpoch && getPublishedEpoch() >= triggeredEpoch;
+    /** Returns the committed epoch from which the open epochs are counted. */
+    private long findLeadingEpoch(JobRecord job) {
+        boolean mayLead = job.permitsPartialCheckpoint()
+                && !context.clock.hasElapsed(getTrigger(job.decidedEpoch() + 1).observedNanos(), MAX_LEAD);
+        return mayLead ? job.recoveryPoint().getHighestCommit().epoch() : job.getAttemptEpoch();
     }
 
-    /** Returns the commit of the highest epoch that all workers have acknowledged, or null. */
-    public @Nullable CompleteCheckpoint findCompletion(JobRecord job, boolean isPinned) {
+    /** Returns whether the last checkpoint of a stop has completed, and all its output is visible. */
+    public boolean isStopPublished(JobRecord job) {
+        return stopEpoch >= 0
+                && job.recoveryPoint().isAligned()
+                && job.getCompleted().epoch() >= triggeredEpoch
+                && getPublishedEpoch() >= triggeredEpoch;
+    }
+
+    /** Returns the commit of the highest acknowledged epochs, or null. */
+    public @Nullable CompleteCheckpoint findCompletion(JobRecord job, boolean needsPin, boolean mayBePartial) {
         if (workers.isEmpty() || !workers.stream().allMatch(worker -> worker.isTakeoverComplete)) {
             return null;
         }
@@ -169,24 +212,37 @@ public final class CheckpointTracker {
                 .mapToLong(worker -> worker.acknowledgedEpoch)
                 .min()
                 .orElseThrow();
-        if (epoch <= job.decidedEpoch()) {
+        List<EpochAcknowledgment> acknowledgments =
+                mayBePartial || epoch > job.decidedEpoch() ? EpochSelector.selectAcknowledgments(workers) : null;
+        if (acknowledgments == null
+                || IntStream.range(0, workers.size())
+                        .noneMatch(index -> acknowledgments.get(index).epoch() > job.getWorkerEpoch(index))) {
             return null;
         }
+        CompleteCheckpoint completion = createCompletion(job, acknowledgments, needsPin);
+        // This also refuses a quorum under an older placement, which may include a replica that has been deleted since.
+        return completion.advancesJob(job)
+                        && (mayBePartial || completion.checkpoint().epoch() > job.decidedEpoch())
+                ? completion
+                : null;
+    }
+
+    private CompleteCheckpoint createCompletion(
+            JobRecord job, List<EpochAcknowledgment> acknowledgments, boolean needsPin) {
+        List<WorkerEpoch> workerEpochs =
+                acknowledgments.stream().map(EpochAcknowledgment::toWorkerEpoch).toList();
+        boolean isAligned = workerEpochs.stream().allMatch(WorkerEpoch::isAligned);
+        long epoch = workerEpochs.stream().mapToLong(WorkerEpoch::epoch).min().orElseThrow();
         List<SourcePosition> positions = new ArrayList<>();
         List<EpochSummary> summaries = new ArrayList<>();
         long[] taskWatermarks = new long[job.attempt().getTaskCount()];
         int placementVersion = Integer.MAX_VALUE;
-        for (WorkerProgress progress : workers) {
-            EpochAcknowledgment acknowledgment = progress.acknowledgments.get(epoch);
-            // A quorum under an older placement may include a replica that has been deleted since.
-            if (acknowledgment == null
-                    || acknowledgment.placementVersion() < job.recoveryPoint().placementVersion()) {
-                return null;
-            }
+        for (int workerIndex = 0; workerIndex < workers.size(); workerIndex++) {
+            EpochAcknowledgment acknowledgment = acknowledgments.get(workerIndex);
             placementVersion = Math.min(placementVersion, acknowledgment.placementVersion());
             positions.addAll(acknowledgment.positions());
             summaries.add(acknowledgment.summary());
-            int[] tasks = progress.worker.tasks();
+            int[] tasks = workers.get(workerIndex).worker.tasks();
             for (int index = 0; index < tasks.length; index++) {
                 taskWatermarks[tasks[index]] = acknowledgment.taskWatermarks()[index];
             }
@@ -199,25 +255,26 @@ public final class CheckpointTracker {
                 taskWatermarks,
                 placementVersion,
                 getPublishedEpoch(),
-                isPinned,
+                needsPin && isAligned,
                 trigger.epochMillis(),
                 context.environment.getEpochMillis(),
                 getAgeMillis(trigger),
                 EpochSummary.combineSummaries(summaries),
                 getStreamPositions(),
-                getVisibleEpoch(job));
+                getVisibleEpoch(job),
+                isAligned ? List.of() : workerEpochs);
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */
     public List<StoredCheckpoint> declineTimedOut(JobRecord job) {
         List<StoredCheckpoint> declined = new ArrayList<>();
         long endEpoch = workers.stream().anyMatch(worker -> worker.isDraining)
-                ? Math.min(triggeredEpoch, job.getCompleted().epoch() + 2)
+                ? Math.min(triggeredEpoch, job.getAttemptEpoch() + 2)
                 : triggeredEpoch;
         for (long epoch = job.decidedEpoch() + 1; epoch < endEpoch && hasTimedOut(epoch); epoch++) {
             String reason =
                     "Not complete within %d ms: %s".formatted(settings.timeout().toMillis(), describeDelay(epoch));
-            declined.add(createDecline(epoch, reason));
+            declined.add(createDecline(job, epoch, reason));
         }
         return declined;
     }
@@ -225,13 +282,13 @@ public final class CheckpointTracker {
     /** Returns the outcomes of all checkpoints in progress, for the end of the attempt. */
     public List<StoredCheckpoint> declineAll(JobRecord job, String reason) {
         return LongStream.rangeClosed(job.decidedEpoch() + 1, triggeredEpoch)
-                .mapToObj(epoch -> createDecline(epoch, reason))
+                .mapToObj(epoch -> createDecline(job, epoch, reason))
                 .toList();
     }
 
     /** Returns whether a checkpoint has timed out since the last completed one. */
     public boolean isStalled(JobRecord job) {
-        return job.decidedEpoch() > job.getCompleted().epoch()
+        return job.hasDeclinedCheckpoint()
                 || (triggeredEpoch > job.decidedEpoch() && hasTimedOut(job.decidedEpoch() + 1));
     }
 
@@ -315,7 +372,7 @@ public final class CheckpointTracker {
         return TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - trigger.loopNanos());
     }
 
-    private StoredCheckpoint createDecline(long epoch, String reason) {
+    private StoredCheckpoint createDecline(JobRecord job, long epoch, String reason) {
         Trigger trigger = getTrigger(epoch);
         return new StoredCheckpoint(
                 new CheckpointId(attempt, epoch).toString(),
@@ -326,6 +383,8 @@ public final class CheckpointTracker {
                 trigger.epochMillis(),
                 context.environment.getEpochMillis(),
                 List.of(),
-                reason);
+                reason,
+                job.hasAttemptCompletedCheckpoint() ? job.recoveryPoint().partialCount() : 0,
+                false);
     }
 }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pin requests and leases of one job. Pins are replicated; a new leader gives each a full lease.
  *
- * <p>A running job pins its next checkpoint, which no replica can have passed. If none completes in time, the last
- * completed one is pinned. Several clients may then share it, each with its own entry in the job's pins.
+ * <p>A running job pins its next aligned checkpoint, which no replica can have passed. If none completes in time, the last
+ * completed one is pinned if it is aligned. Several clients may then share it, each with its own entry in the job's pins.
  */
 public final class PinLeases {
     private record Request(CompletableFuture<PinnedCheckpoint> response, long arrivalNanos) {}
@@ -93,6 +93,7 @@ public final class PinLeases {
             }
         }
         boolean isOverdue = hasRequest()
+                && job.recoveryPoint().isAligned()
                 && (!job.lifecycle().isActive()
                         || context.clock.hasElapsed(requests.element().arrivalNanos(), context.timeouts.proposal()));
         return isOverdue ? new AddPin() : null;

@@ -36,7 +36,7 @@ public final class WorkerProgress {
         this.worker = worker;
     }
 
-    void mergeReport(WorkerReport report, long decidedEpoch) {
+    void mergeReport(WorkerReport report, long committedEpoch) {
         for (EpochAcknowledgment acknowledgment : report.acknowledgments()) {
             if (acknowledgment.taskWatermarks().length != worker.tasks().length) {
                 throw new MalformedBytesException("An acknowledgment has %d taskWatermarks, expected %d"
@@ -45,7 +45,7 @@ public final class WorkerProgress {
             acknowledgments.put(acknowledgment.epoch(), acknowledgment);
             acknowledgedEpoch = Math.max(acknowledgedEpoch, acknowledgment.epoch());
         }
-        acknowledgments.headMap(decidedEpoch, true).clear();
+        discardAcknowledgments(committedEpoch);
         hasReported = true;
         isTakeoverComplete |= report.isTakeoverComplete();
         publishedEpoch = Math.max(publishedEpoch, report.publishedEpoch());
@@ -58,6 +58,11 @@ public final class WorkerProgress {
         if (report.failure() != null && (failure == null || report.failure().isFatal())) {
             failure = report.failure();
         }
+    }
+
+    /** Keeps that of {@code committedEpoch}, which a partial checkpoint repeats if the worker has not advanced. */
+    void discardAcknowledgments(long committedEpoch) {
+        acknowledgments.headMap(committedEpoch, false).clear();
     }
 
     /** Returns why the worker delays {@code epoch}, or null if it does not. */

@@ -23,6 +23,7 @@ import io.keylane.protocol.message.EditMessage.JobDeletion;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,9 @@ public final class StorageRegistry {
     }
 
     public final LogLossRecovery recovery;
+
+    /** All nodes get the same directive for one revision of a job. */
+    private final IdentityHashMap<JobRecord, StorageJobDirective> directivesByJob = new IdentityHashMap<>();
 
     private final LeaderContext context;
     private final Map<String, Node> nodes = new TreeMap<>();
@@ -206,6 +210,7 @@ public final class StorageRegistry {
 
     /** Sends the committed state to each live node; {@code isPlacementChanged} adds the placements that it lacks. */
     public void broadcastDirectives(boolean isPlacementChanged) {
+        directivesByJob.clear();
         for (Node node : nodes.values()) {
             StorageReport report = node.report;
             if (report != null && node.detector.isAlive()) {
@@ -313,7 +318,7 @@ public final class StorageRegistry {
 
     private static boolean isAhead(StorageJobReport report, JobRecord job) {
         return report.highestAttempt() > job.attempt().number()
-                || report.highestApplied().isAfter(job.getCompleted())
+                || report.highestApplied().isAfter(job.recoveryPoint().getHighestCommit())
                 || report.placementVersion() > job.placement().version();
     }
 
@@ -359,14 +364,7 @@ public final class StorageRegistry {
 
     private void sendDirective(StorageReport report) {
         List<StorageJobDirective> jobs = getJobsOfNode(report).stream()
-                .map(job -> new StorageJobDirective(
-                        job.jobId(),
-                        job.attempt().number(),
-                        job.getCompleted(),
-                        job.recoveryPoint().publishedEpoch(),
-                        job.pins(),
-                        job.recoveryPoint().getEventTime().getComparisonLimit(),
-                        new int[0]))
+                .map(job -> directivesByJob.computeIfAbsent(job, StorageRegistry::createJobDirective))
                 .toList();
         context.sendMessage(
                 report.endpoint().name(),
@@ -375,6 +373,17 @@ public final class StorageRegistry {
                         context.allocateSequenceNumber(),
                         jobs,
                         context.state.getIdentity().historyId()));
+    }
+
+    private static StorageJobDirective createJobDirective(JobRecord job) {
+        return new StorageJobDirective(
+                job.jobId(),
+                job.attempt().number(),
+                job.getCompleted(),
+                job.recoveryPoint().getDeletableEpoch(),
+                job.pins(),
+                job.recoveryPoint().getEventTime().getComparisonLimit(),
+                job.recoveryPoint().computeShardLeads());
     }
 
     private List<JobRecord> getJobsOfNode(StorageReport report) {

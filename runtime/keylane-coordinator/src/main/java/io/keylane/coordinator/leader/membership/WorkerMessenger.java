@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends the committed state of one job, and the leader's triggers, to the job's workers. */
 public final class WorkerMessenger {
     /** The part of a directive that is not replicated. */
-    public record Progress(long triggeredEpoch, boolean areSourcesPaused) {
-        public static final Progress NONE = new Progress(0, false);
+    public record Progress(long triggeredEpoch, long alignedEpoch, boolean areSourcesPaused) {
+        public static final Progress NONE = new Progress(0, 0, false);
     }
 
     private final LeaderContext context;
@@ -84,6 +84,8 @@ public final class WorkerMessenger {
                         job == null ? CheckpointId.INITIAL : job.getCompleted(),
                         progress.areSourcesPaused(),
                         context.state.getIdentity().historyId(),
-                        job == null ? "" : job.instanceId()));
+                        job == null ? "" : job.instanceId(),
+                        progress.alignedEpoch(),
+                        job == null ? new int[0] : job.recoveryPoint().computeWorkerLeads()));
     }
 }

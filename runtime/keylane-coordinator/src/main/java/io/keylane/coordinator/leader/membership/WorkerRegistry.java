@@ -3,6 +3,7 @@ package io.keylane.coordinator.leader.membership;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.StateCatalog;
@@ -179,6 +180,7 @@ public final class WorkerRegistry {
                             session.registration == null || findUpgradeConflict(job, session.registration) == null);
         }
         for (WorkerSession session : sessions.values()) {
+            session.isAdmitted &= canReadExchangeLog(session, job);
             if (session.isAdmitted && !session.detector.isAlive()) {
                 LOG.warn("Worker '{}' is dead: it has stopped reporting", session.getName());
                 session.isAdmitted = false;
@@ -272,7 +274,20 @@ public final class WorkerRegistry {
             }
             hasConflict |= conflict != null;
         }
+        if (!hasConflict && !canReadExchangeLog(session, job)) {
+            refuseWorker(
+                    session,
+                    ("job='%s' has ended at an unaligned checkpoint, whose logged records need the previous job graph and shared arguments."
+                                    + " Start a worker of that version, and stop the job before you change it")
+                            .formatted(registration.jobName()));
+            return;
+        }
         session.isAdmitted = !hasConflict;
+    }
+
+    private static boolean canReadExchangeLog(WorkerSession session, @Nullable JobRecord job) {
+        EpochVector vector = job == null ? null : job.recoveryPoint().vector();
+        return vector == null || vector.graphFingerprint().equals(session.graphFingerprint);
     }
 
     /** The idle processes of a stopped or failed job give way to a new process with another version. */

@@ -2,6 +2,7 @@ package io.keylane.coordinator.leader.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.CoordinatorSettings.Checkpoints;
 import io.keylane.coordinator.admin.CheckpointPhase;
 import io.keylane.coordinator.admin.PhaseDuration;
@@ -12,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class CheckpointIntervalTest {
-    private CheckpointInterval interval =
-            new CheckpointInterval(new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8, true));
+    private CheckpointInterval interval = new CheckpointInterval(
+            new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8, true, CheckpointMode.AUTO));
 
     @ParameterizedTest
     @CsvSource({"10, 100", "100, 80", "150, 30", "400, 50"})

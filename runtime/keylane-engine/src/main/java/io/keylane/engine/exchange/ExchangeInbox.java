@@ -1,0 +1,228 @@
+package io.keylane.engine.exchange;
+
+import io.keylane.engine.flow.PendingBytes;
+import io.keylane.engine.source.WatermarkEncoding;
+import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import io.keylane.protocol.message.ExchangeMessage.StreamElement;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Lets a worker close its epochs without the other workers. It holds the records and the watermark of a remote epoch until that epoch is
+ * committed, and then admits them into the local open epoch. The tasks get their barrier when the local sources have emitted it.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>A remote epoch is admitted into exactly one local epoch, so one cursor per sender describes what a local epoch has applied.
+ *   <li>Only an aligned epoch admits uncommitted records. It waits for the same epoch of all senders, and commits only with them.
+ * </ul>
+ *
+ * <p>Thread ownership: the main loop.
+ */
+final class ExchangeInbox {
+    private static final class Sender {
+        final ArrayDeque<StreamElement> elements = new ArrayDeque<>();
+
+        /** The last epoch whose barrier has arrived. */
+        long receivedEpoch;
+
+        long committedEpoch;
+        long cursor;
+        long watermark = Long.MIN_VALUE;
+        long idleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
+    }
+
+    private final TaskLocations locations;
+    private final int workerIndex;
+    private final TaskDelivery delivery;
+    private final List<Sender> senders;
+
+    /** By flow and local task, the admitted {@link PendingBytes} of other workers that the task has not finished. */
+    private final long[][] unfinishedBytes;
+
+    private final long[][] limitBytes;
+
+    /** Those of the closed epochs that the worker has not acknowledged. */
+    private final ArrayDeque<int[]> cursorLags = new ArrayDeque<>();
+
+    private long alignedEpoch;
+
+    /** Whether a committed epoch waits for the limit of a task. */
+    private boolean isAtLimit;
+
+    /** The next admissions start after this sender, so that none starves. */
+    private int lastAdmittedIndex;
+
+    /** The first epoch is aligned, because it may replay a log, and because no worker commits before all have taken over their streams. */
+    ExchangeInbox(TaskLocations locations, int workerIndex, int flowCount, TaskDelivery delivery) {
+        this.locations = locations;
+        this.workerIndex = workerIndex;
+        this.delivery = delivery;
+        senders = Stream.generate(Sender::new).limit(locations.getWorkerCount()).toList();
+        unfinishedBytes = new long[flowCount][locations.getTasks(workerIndex).length];
+        limitBytes = new long[flowCount][locations.getTasks(workerIndex).length];
+        alignedEpoch = delivery.getOpenEpoch();
+    }
+
+    void addElement(int senderIndex, StreamElement element) {
+        Sender sender = senders.get(senderIndex);
+        if (element.closesEpoch()) {
+            sender.receivedEpoch = element.epoch();
+        }
+        if (senderIndex == workerIndex) {
+            delivery.deliverElement(senderIndex, element);
+        } else {
+            sender.elements.addLast(element);
+            admitEpochs(senderIndex);
+        }
+        if (element.closesEpoch()) {
+            closeEpochs();
+        }
+    }
+
+    /** Aligns the epochs up to {@code epoch} that are not closed yet. */
+    void alignEpochs(long epoch) {
+        if (epoch > alignedEpoch) {
+            alignedEpoch = epoch;
+            admitAllSenders();
+        }
+    }
+
+    void raiseCommittedEpochs(IntToLongFunction getCommittedEpoch) {
+        for (int index = 0; index < senders.size(); index++) {
+            Sender sender = senders.get(index);
+            sender.committedEpoch = Math.max(sender.committedEpoch, getCommittedEpoch.applyAsLong(index));
+        }
+        admitAllSenders();
+    }
+
+    void addFinishedBytes(int localIndex, int flowIndex, int senderIndex, long byteCount) {
+        if (senderIndex != workerIndex) {
+            unfinishedBytes[flowIndex][localIndex] -= byteCount;
+            resumeAdmission(localIndex, flowIndex);
+        }
+    }
+
+    void setLimit(int localIndex, int flowIndex, long byteCount) {
+        limitBytes[flowIndex][localIndex] = byteCount;
+        resumeAdmission(localIndex, flowIndex);
+    }
+
+    /** Removes and returns the lags of the oldest closed epoch. */
+    int[] takeCursorLags() {
+        return cursorLags.removeFirst();
+    }
+
+    /**
+     * Returns the index of a worker whose barrier the open epoch needs, or -1. The frames of a committed epoch were sent long before, so
+     * waiting for them costs nothing, unless the link is broken. The delayed checkpoint then shows that to the coordinators.
+     */
+    int findAwaitedSender() {
+        long openEpoch = delivery.getOpenEpoch();
+        for (int index = 0; index < senders.size(); index++) {
+            Sender sender = senders.get(index);
+            if (sender.receivedEpoch
+                    < (openEpoch <= alignedEpoch ? openEpoch : Math.min(openEpoch, sender.committedEpoch))) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private void closeEpochs() {
+        while (senders.get(workerIndex).receivedEpoch >= delivery.getOpenEpoch() && findAwaitedSender() < 0) {
+            long epoch = delivery.getOpenEpoch();
+            int[] lags = new int[senders.size()];
+            for (int index = 0; index < senders.size(); index++) {
+                if (index != workerIndex) {
+                    lags[index] = Math.toIntExact(epoch - senders.get(index).cursor);
+                    deliverChunks(index, epoch, List.of(), true);
+                }
+            }
+            cursorLags.addLast(Arrays.stream(lags).allMatch(lag -> lag == 0) ? new int[0] : lags);
+            admitAllSenders();
+        }
+    }
+
+    private void resumeAdmission(int localIndex, int flowIndex) {
+        if (isAtLimit && hasCapacity(localIndex, flowIndex)) {
+            admitAllSenders();
+        }
+    }
+
+    private boolean hasCapacity(int localIndex, int flowIndex) {
+        return unfinishedBytes[flowIndex][localIndex] <= limitBytes[flowIndex][localIndex];
+    }
+
+    private void admitAllSenders() {
+        isAtLimit = false;
+        int firstIndex = lastAdmittedIndex + 1;
+        for (int step = 0; step < senders.size(); step++) {
+            int senderIndex = (firstIndex + step) % senders.size();
+            if (senderIndex != workerIndex) {
+                admitEpochs(senderIndex);
+            }
+        }
+    }
+
+    private void admitEpochs(int senderIndex) {
+        Sender sender = senders.get(senderIndex);
+        long openEpoch = delivery.getOpenEpoch();
+        if (openEpoch <= alignedEpoch) {
+            admitElements(senderIndex, openEpoch);
+            return;
+        }
+        while (sender.cursor < Math.min(sender.receivedEpoch, sender.committedEpoch)) {
+            if (!hasCapacityForNextEpoch(sender)) {
+                isAtLimit = true;
+                return;
+            }
+            lastAdmittedIndex = senderIndex;
+            admitElements(senderIndex, sender.cursor + 1);
+        }
+    }
+
+    private boolean hasCapacityForNextEpoch(Sender sender) {
+        for (StreamElement element : sender.elements) {
+            for (RecordChunk chunk : element.chunks()) {
+                if (!hasCapacity(locations.getLocalIndex(chunk.task()), chunk.flowIndex())) {
+                    return false;
+                }
+            }
+            if (element.closesEpoch()) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    private void admitElements(int senderIndex, long lastEpoch) {
+        Sender sender = senders.get(senderIndex);
+        while (!sender.elements.isEmpty() && sender.elements.getFirst().epoch() <= lastEpoch) {
+            StreamElement element = sender.elements.removeFirst();
+            sender.watermark = element.watermark();
+            sender.idleLimit = element.idleLimit();
+            if (element.closesEpoch()) {
+                sender.cursor = element.epoch();
+            }
+            for (RecordChunk chunk : element.chunks()) {
+                unfinishedBytes[chunk.flowIndex()][locations.getLocalIndex(chunk.task())] +=
+                        PendingBytes.countChunk(chunk);
+            }
+            deliverChunks(senderIndex, delivery.getOpenEpoch(), element.chunks(), false);
+        }
+    }
+
+    private void deliverChunks(int senderIndex, long epoch, List<RecordChunk> chunks, boolean closesEpoch) {
+        Sender sender = senders.get(senderIndex);
+        List<RecordChunk> localChunks = chunks.stream()
+                .map(chunk ->
+                        new RecordChunk(chunk.task(), epoch, chunk.records(), chunk.recordCount(), chunk.flowIndex()))
+                .toList();
+        delivery.deliverChunks(senderIndex, epoch, localChunks, sender.watermark, sender.idleLimit, closesEpoch);
+    }
+}

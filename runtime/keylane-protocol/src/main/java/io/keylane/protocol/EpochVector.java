@@ -1,0 +1,43 @@
+package io.keylane.protocol;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An unaligned checkpoint: the committed epoch of each worker, and the location of the logged records that no receiver has committed.
+ *
+ * @param keyGroupWorkers the worker of each key group
+ * @param logShards for each worker, the shards whose outboxes hold its exchange log
+ * @param graphFingerprint only workers of this graph can read that log
+ */
+@SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+public record EpochVector(
+        List<WorkerEpoch> workers, int[] keyGroupWorkers, List<int[]> logShards, String graphFingerprint) {
+    public long getWorkerEpoch(int workerIndex) {
+        return workers.get(workerIndex).epoch();
+    }
+
+    public long getShardEpoch(int shard) {
+        return getWorkerEpoch(keyGroupWorkers[shard]);
+    }
+
+    public long getHighestEpoch() {
+        return workers.stream().mapToLong(WorkerEpoch::epoch).max().orElseThrow();
+    }
+
+    /** Returns the epoch through which no recovery needs the log of one worker. */
+    public long getLowestCursor(int senderIndex) {
+        return workers.stream()
+                .mapToLong(worker -> worker.getCursor(senderIndex))
+                .min()
+                .orElseThrow();
+    }
+
+    /** Returns the epoch through which no recovery needs any log. */
+    public long getLowestCursor() {
+        return IntStream.range(0, workers.size())
+                .mapToLong(this::getLowestCursor)
+                .min()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,162 @@
+package io.keylane.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.state.HistoryPosition;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.simulation.cluster.ClusterConfiguration;
+import io.keylane.simulation.cluster.Host;
+import io.keylane.simulation.cluster.StateExport;
+import io.keylane.simulation.cluster.StateOperations;
+import io.keylane.simulation.cluster.StorageHost;
+import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.testing.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ElasticScenarioTest extends Scenario {
+    @BeforeEach
+    void startElasticJob() {
+        ClusterConfiguration configuration =
+                ClusterConfiguration.createDefault().withElasticCheckpoints();
+        // Storage deletes each log record as soon as it may.
+        StorageSettings storage = configuration.storage().withLog(new StorageSettings.Log(1, 1, 0));
+        cluster = new TestCluster(new SimulatedCluster(1), configuration.withSettings(configuration.worker(), storage));
+        startJob();
+    }
+
+    @Test
+    void publishesOutputWhileOtherWorkerIsPaused() {
+        int attempt = getAttempt();
+        getWorker(0).setPaused(true);
+        for (int step = 0; step < 4; step++) {
+            long publishedCount = cluster.getChecker().getPublishedCount();
+            runWithInput(Duration.ofMillis(200));
+            assertThat(cluster.getChecker().getPublishedCount())
+                    .as("step=%d", step)
+                    .isGreaterThan(publishedCount);
+        }
+        assertThat(getAttempt()).isEqualTo(attempt);
+        getWorker(0).setPaused(false);
+        cluster.waitUntilCaughtUp();
+    }
+
+    @Test
+    void listsEachPartialCheckpointOnceAndInOrder() {
+        stallFirstWorker();
+        runUntilNextCheckpoint();
+        List<CheckpointSummary> history = listCheckpoints(null);
+        assertThat(history)
+                .extracting(CheckpointSummary::identifier)
+                .doesNotHaveDuplicates()
+                .anyMatch(identifier -> identifier.contains("."));
+        assertThat(history)
+                .extracting(summary -> new CheckpointId(summary.attempt(), summary.epoch()))
+                .doesNotHaveDuplicates()
+                .isSorted();
+        for (int index = 0; index < history.size(); index++) {
+            assertThat(listCheckpoints(
+                            HistoryPosition.parseIdentifier(history.get(index).identifier())))
+                    .isEqualTo(history.subList(index + 1, history.size()));
+        }
+    }
+
+    @Test
+    void exportsAfterCrashOnlyOnceLogIsReplayed() {
+        crashAtUnequalEpochs();
+        CompletableFuture<StateExport> refused = cluster.startExport();
+        cluster.waitUntil(refused::isDone, "the pin is refused");
+        assertThatThrownBy(refused::join).hasMessageContaining("Start a worker of the same job version");
+
+        getWorker(1).start();
+        runUntilNextAttempt();
+        CompletableFuture<StateExport> export = cluster.startExport();
+        runWithInputUntil(() -> export.isDone() && export.join().isFinished());
+        assertThat(cluster.getChecker().getUnalignedRecoveryCount()).isOne();
+    }
+
+    @Test
+    void refusesChangedJobUntilLogIsReplayed() {
+        crashAtUnequalEpochs();
+        new StateOperations(cluster).upgradeJob();
+        int attempt = getAttempt();
+        getWorker(0).start();
+        cluster.waitUntil(cluster.getWorkers().get(0)::isRefused, "the new version is refused");
+        assertThat(getAttempt()).isEqualTo(attempt);
+        cluster.waitUntilCaughtUp();
+    }
+
+    @Test
+    void recoversFromReplicasThatWereAllReplacedAtUnequalEpochs() {
+        crashAtUnequalEpochs();
+        for (StorageHost host : cluster.getStorageNodes()) {
+            host.replaceDisk(new SimulatedDisk());
+            host.start();
+            cluster.getSimulation().runFor(Duration.ofSeconds(10));
+        }
+        cluster.startHosts();
+        cluster.waitUntilRecovered();
+        assertThat(cluster.getChecker().getUnalignedRecoveryCount()).isPositive();
+    }
+
+    @Test
+    void appliesSlowReplayBeforeNewInput() {
+        crashAtUnequalEpochs();
+        cluster.appendRecords(100);
+        int attempt = getAttempt();
+        // Without a trigger, only the workers themselves can keep new input out of the first epoch.
+        Runnable releaseLog = holdMessages((receiverName, message) -> message instanceof StorageMessage.OutboxResponse
+                || (message instanceof ControlMessage.WorkerDirective directive && directive.attempt() > attempt));
+        getWorker(0).retire();
+        cluster.addWorker();
+        cluster.addWorker();
+        cluster.startHosts();
+        runWithInputUntil(() -> cluster.getJobRecord().attempt().workers().size() == 3);
+        runWithInput(Duration.ofMillis(300));
+        assertThat(cluster.getJobRecord().hasAttemptCompletedCheckpoint()).isFalse();
+        releaseLog.run();
+        cluster.waitUntilCaughtUp();
+    }
+
+    @Test
+    void excludesOneOfTwoWorkersWithBrokenLink() {
+        cluster.getNetwork().partition(List.of("worker-0"), List.of("worker-1"));
+        runUntilNextAttempt();
+        assertThat(cluster.getJobRecord().attempt().workers()).hasSize(1);
+        cluster.waitUntilCaughtUp();
+    }
+
+    private void stallFirstWorker() {
+        getWorker(0)
+                .stallLoops(
+                        "task",
+                        cluster.getSimulation().getNanos()
+                                + Duration.ofMillis(400).toNanos());
+        runWithInput(Duration.ofMillis(300));
+        assertThat(cluster.getJobRecord().recoveryPoint().getHighestCommit())
+                .isGreaterThan(cluster.getJobRecord().getCompleted());
+    }
+
+    private void crashAtUnequalEpochs() {
+        stallFirstWorker();
+        cluster.getWorkers().forEach(Host::kill);
+        cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    }
+
+    private List<CheckpointSummary> listCheckpoints(@Nullable HistoryPosition after) {
+        var response = cluster.callLeader(
+                leader -> CompletableFuture.completedFuture(leader.listCheckpoints(null, after, Integer.MAX_VALUE)));
+        cluster.getSimulation().runUntil(response::isDone, Duration.ofSeconds(1));
+        return response.join().checkpoints();
+    }
+}

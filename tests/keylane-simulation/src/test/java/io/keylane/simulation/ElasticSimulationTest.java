@@ -1,0 +1,22 @@
+package io.keylane.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.engine.model.Seeds;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ElasticSimulationTest {
+    private static final int SEED_COUNT = 100;
+
+    @Test
+    void keepsPromisesUnderRandomFaults() {
+        var recoveryCount = new AtomicInteger();
+        Seeds.runSeeds(
+                SEED_COUNT,
+                seed -> recoveryCount.addAndGet(
+                        RandomRun.runElasticSeed(seed).getChecker().getUnalignedRecoveryCount()));
+
+        assertThat(recoveryCount).as("recoveries from unaligned checkpoints").hasPositiveValue();
+    }
+}
