@@ -75,7 +75,8 @@ final class LookupSubscribers {
         JobLayout layout = version.equals(subscription.knownVersion())
                 ? null
                 : new JobLayout(job.instanceId(), job.storedCatalog(), job.placement());
-        ShardCommits commits = new ShardCommits(job.getCompleted(), job.recoveryPoint().computeShardLeads());
+        ShardCommits commits =
+                new ShardCommits(job.getCompleted(), job.recoveryPoint().computeShardLeads());
         context.sendMessage(
                 nodeName,
                 new JobNotice(context.getDirectiveTerm(), job.revision(), version, layout, commits, watermarks));

@@ -1,0 +1,37 @@
+# Elastic checkpoints
+
+**Status:** built, and off by default. `checkpoint.mode=auto` selects aligned checkpoints until the [open checks](#before-auto-may-select-it) pass.
+`docs/internals/elastic-checkpoints.md` describes the protocol, and [local-recovery.md](local-recovery.md) its planned extension.
+
+## Problem
+
+On 147 busy machines, release 0.3.0 processed 1.26 of 2 million events/s. A typical read or staging request took 20 to 30 ms, but the phases that wait for all of them took 175 and 154 ms.
+A model of 50 workers predicted a p99 of 370 ms for a shorter global checkpoint, and 246 ms for an epoch per worker (210 ms with further tuning).
+
+## Decisions
+
+| Subject | Rejected | Chosen, and why |
+|---|---|---|
+| Cursor | One number per worker: the last checkpoint that it has admitted. The coordinators would keep all vectors since the lowest cursor. | One epoch per sender. Nothing else is retained, and each sender is admitted by itself. It costs a byte per pair of workers in each Raft entry: 2.5 KB at 50 workers. |
+| Aligned epochs | A flag in acknowledgments, and a second commit rule | One rule: a vector must cover each cursor. An aligned epoch has cursors equal to its epoch, so the rule gives the former behavior. A worker may align any epoch by itself. |
+| Storage and read floors | Applying through the lowest epoch. Tasks would need two completed epochs, and a paused worker would stop the cache eviction of all others. | Each worker's own epoch. Tasks do not know the mode. A storage directive has a byte per shard while the epochs differ. |
+| Commit notices | A flag that says whether a floor is job-wide | Floors, parents and applied positions always commit only their shards. Stage requests declare the common commit, so that a node without a coordinator still applies unread shards. |
+| Commits of single shards in the segment log | A new log version | They are not logged. Instead, a replay never discards segments because of a commit, so it needs only the parents. |
+| Floors in the recovery epoch | Floors per shard in the read client's hot path | `ParentFloorTransport` rewrites them, only after an unaligned checkpoint. |
+| Padding | Up to the highest epoch, which gives the first epoch two different parents | One epoch further, so all shards have the same parent. |
+| History | One entry per lowest epoch: output would precede its listed completion. Several entries with one `epoch`: clients order by that field. | Each commit is listed. The response's `epoch` adds the attempt's partial checkpoints, and the identifier gets a suffix. |
+| Commit rate | A commit for each acknowledgment | A partial checkpoint waits 10 ms. Workers that finish together cost one entry per epoch, as before. The value is not tuned. |
+| A broken link between two workers | Ignoring it. Both commit, so the coordinators would see no delay, while all timers stop. | An epoch waits for the frames of committed epochs. |
+
+The protocol model was rerun with the first two changes: 10,000 seeds, 4.7 million steps and 7,658 recoveries from unequal epochs had no violation.
+
+## Wrong guesses
+
+- A shard's own first segment did not suffice to delete aborted log files. On a full disk, the first request failed the log, and later requests were refused before their parents were read. Parents are now read first.
+- An erasure waited for ever after an unaligned checkpoint: the leader proposed an edit that the log refused, instead of the aligned checkpoint. 8 of the first 74 seeds found it.
+- The inbox did not count admitted bytes, so its limit never applied. 1,500 random seeds passed regardless, and a unit test found it.
+- Random runs find 14 of the 16 planted mistakes within 40 seeds. Early deletion of the log takes 20 s to show, and sources that run during the replay did not show in 68 seeds. Both have a scripted scenario.
+
+## Before `auto` may select it
+
+With `elastic` forced: 50,000 new simulation seeds, `keylane chaos` for 30 minutes and with all cases, and independently recorded histories with power losses and backups.
