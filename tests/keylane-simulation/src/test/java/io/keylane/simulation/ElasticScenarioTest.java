@@ -55,6 +55,9 @@ class ElasticScenarioTest extends Scenario {
     void listsEachPartialCheckpointOnceAndInOrder() {
         stallFirstWorker();
         runUntilNextCheckpoint();
+        // Each request advances the simulation, and the history must not grow between them.
+        cluster.getWorkers().forEach(worker -> worker.setPaused(true));
+        cluster.getSimulation().runFor(Duration.ofMillis(100));
         List<CheckpointSummary> history = listCheckpoints(null);
         assertThat(history)
                 .extracting(CheckpointSummary::identifier)
