@@ -57,6 +57,17 @@ One run each of the fraud job, on four busy cores.
 
 The checker's model needs each card in one partition, so the first run's output was compared with the same events in 12 partitions throughout.
 
+At 300,000 events/s, on an idle machine with 32 cores, at `82b3c764`: 2 million cards, the addition at second 25, and a storage node that is down from second 50 to 60.
+Each of three runs had a new seed, 11.4 million moved events and one new attempt, and all 27.6 million results were right by the same comparison.
+
+| Median p99 before, ms | Producers' pause, s | Highest p99 of a second, ms | Until five seconds in a row have at most 250 ms, s | Repair, s |
+|---|---|---|---|---|
+| 173 | 0.39 | 1,507 | 4 | 24 |
+| 164 | 0.36 | 1,335 | 4 | 26 |
+| 157 | 0.36 | 1,491 | 3 | 22 |
+
+The first run had four seconds of 424 to 664 ms during the repair, and the third 362 ms at the kill.
+
 ## Tests
 
 `PartitionAdditionTest` (the command's crashes, transactions, readers, samples), `AlignmentTest` (attempts), `WorkerTest.registersAddedPartitionsOnlyWithTheirBoundaries`, and
