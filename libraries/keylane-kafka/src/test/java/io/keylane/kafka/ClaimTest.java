@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.ConnectorException;
@@ -80,6 +81,22 @@ class ClaimTest extends BrokerFixture {
 
         assertThat(tryClaim(JOB_NAME, "upgraded")).isTrue();
         assertThat(listClaimants()).containsExactly("first", "upgraded");
+    }
+
+    @Test
+    void countsOutputOfEarlierReleaseAsClaimUntilTopicHasOne() {
+        String instanceId = new UUID(1, 2).toString();
+        for (String streamOwner : List.of(new UUID(1, 3).toString(), instanceId, instanceId + "-replaced")) {
+            try (StreamWriter writer = destination.openStream(streamOwner, 0)) {
+                TestOutput.publishRecords(sink, writer, List.of("a"));
+            }
+        }
+
+        assertThat(tryClaim(JOB_NAME, "empty")).isFalse();
+        assertThat(destination.listClaims(JOB_NAME)).map(TargetClaim::jobInstanceId).containsExactly(instanceId);
+
+        destination.claimTargets("other", instanceId, claims -> assertThat(claims).isEmpty());
+        assertThat(tryClaim(JOB_NAME, "empty")).isTrue();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.keylane.kafka.publish;
 
+import java.util.stream.Stream;
+import java.util.HashSet;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
@@ -40,9 +42,7 @@ public final class ClaimLog implements AutoCloseable {
 
     /** See {@link io.keylane.api.connector.Destination#listClaims}. */
     public List<TargetClaim> listClaims() {
-        return selectClaims(
-                readClaims(config.lookUpEndOffset(retries, log), claim -> true),
-                describeTopics().keySet());
+        return readClaims(config.lookUpEndOffset(retries, log), claim -> true).selectClaims(describeTopics().keySet());
     }
 
     /** See {@link io.keylane.api.connector.Destination#claimTargets}. */
@@ -52,19 +52,20 @@ public final class ClaimLog implements AutoCloseable {
         unclaimed.keySet().removeAll(claimedIds);
         while (!unclaimed.isEmpty()) {
             long endOffset = config.lookUpEndOffset(retries, log);
-            List<ClaimRecord> claims = readClaims(endOffset, claim -> {
+            Claims claims = readClaims(endOffset, claim -> {
                 if (claim.instanceId().equals(instanceId)) {
                     claimedIds.add(claim.topicId());
                     unclaimed.remove(claim.topicId());
                 }
                 return !unclaimed.isEmpty();
             });
-            if (!selectClaims(claims, unclaimed.keySet()).isEmpty()) {
+            Set<Uuid> checkedIds = new HashSet<>(unclaimed.keySet());
+            if (!claims.selectClaims(checkedIds).isEmpty()) {
                 ProgressLog.Entry progress = log.findLastEntry(retries, endOffset);
-                claims.removeIf(claim -> progress != null && isTopicWritten(progress, claim.topicId()));
+                checkedIds.removeIf(topicId -> progress != null && isTopicWritten(progress, topicId));
             }
             if (!unclaimed.isEmpty()) {
-                checkClaims.accept(selectClaims(claims, unclaimed.keySet()));
+                checkClaims.accept(claims.selectClaims(checkedIds));
                 unclaimed.forEach((topicId, topic) ->
                         appendClaim(new ClaimRecord(jobName, topic, topicId, instanceId, endOffset)));
             }
@@ -100,18 +101,23 @@ public final class ClaimLog implements AutoCloseable {
     }
 
     /** Returns the job name's valid claims in order, up to {@code endOffset} or the first for which {@code visitor} returns false. */
-    private List<ClaimRecord> readClaims(long endOffset, Predicate<ClaimRecord> visitor) {
-        List<ClaimRecord> claims = new ArrayList<>();
+    private Claims readClaims(long endOffset, Predicate<ClaimRecord> visitor) {
+        var claims = new Claims(new ArrayList<>(), new UnclaimedOutput());
         Map<Uuid, Long> lastOffsetsByTopicId = new LinkedHashMap<>();
         LogScanner.scanBatches(retries, log.getPartition(), 0, endOffset, batch -> {
             if (batch.isTransactional()) {
+                batch.forEach(claims.unclaimed::addProgress);
                 return true;
             }
             for (var record : batch) {
-                ClaimRecord claim = ClaimRecord.decodeRecord(jobName, record.key(), record.value());
-                if (claim != null && lastOffsetsByTopicId.getOrDefault(claim.topicId(), -1L) < claim.checkedOffset()) {
+                ClaimRecord claim = ClaimRecord.decodeRecord(record.key(), record.value());
+                if (claim == null) {
+                    continue;
+                }
+                claims.unclaimed.addClaim(claim);
+                if (claim.jobName().equals(jobName) && lastOffsetsByTopicId.getOrDefault(claim.topicId(), -1L) < claim.checkedOffset()) {
                     lastOffsetsByTopicId.put(claim.topicId(), record.offset());
-                    claims.add(claim);
+                    claims.stored.add(claim);
                     if (!visitor.test(claim)) {
                         return false;
                     }
@@ -122,10 +128,14 @@ public final class ClaimLog implements AutoCloseable {
         return claims;
     }
 
-    private static List<TargetClaim> selectClaims(List<ClaimRecord> claims, Set<Uuid> topicIds) {
-        return claims.stream()
-                .filter(claim -> topicIds.contains(claim.topicId()))
-                .map(claim -> new TargetClaim("topic '%s'".formatted(claim.topic()), claim.instanceId()))
-                .toList();
+    private record Claims(List<ClaimRecord> stored, UnclaimedOutput unclaimed) {
+        List<TargetClaim> selectClaims(Set<Uuid> topicIds) {
+            return Stream.concat(
+                            unclaimed.listClaims(topicIds).stream(),
+                            stored.stream()
+                                    .filter(claim -> topicIds.contains(claim.topicId()))
+                                    .map(claim -> new TargetClaim("topic '%s'".formatted(claim.topic()), claim.instanceId())))
+                    .toList();
+        }
     }
 }

@@ -19,13 +19,13 @@ record ClaimRecord(String jobName, String topic, Uuid topicId, String instanceId
     private static final String KEY_PREFIX = "claim";
     private static final int KEY_PART_COUNT = 4;
 
-    /** Returns null unless the record is a claim of {@code jobName}. */
-    static @Nullable ClaimRecord decodeRecord(String jobName, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+    /** Returns null unless the record is a claim. */
+    static @Nullable ClaimRecord decodeRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
         if (key == null || value == null) {
             return null;
         }
         String[] keyParts = Utils.utf8(key).split("/", KEY_PART_COUNT);
-        if (keyParts.length != KEY_PART_COUNT || !keyParts[0].equals(KEY_PREFIX) || !keyParts[3].equals(jobName)) {
+        if (keyParts.length != KEY_PART_COUNT || !keyParts[0].equals(KEY_PREFIX)) {
             return null;
         }
         var reader = new ByteReader(Utils.toArray(value));
@@ -34,8 +34,7 @@ record ClaimRecord(String jobName, String topic, Uuid topicId, String instanceId
             throw new ConnectorException("A claim of topic '%s' has version=%d, expected %d"
                     .formatted(keyParts[2], version, FORMAT_VERSION));
         }
-        return new ClaimRecord(
-                jobName,
+        return new ClaimRecord(keyParts[3],
                 keyParts[2],
                 new Uuid(reader.readLong(), reader.readLong()),
                 reader.readString(),

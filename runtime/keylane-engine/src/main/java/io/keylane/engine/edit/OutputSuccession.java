@@ -140,6 +140,17 @@ public record OutputSuccession(
         return inspectStreams().values().stream().anyMatch(stream -> !isReservation(stream.progress()));
     }
 
+    /** Returns the last epoch that the predecessor's workers may have published to this destination's targets, or 0. It only reads. */
+    public long findLastPublishedEpoch() {
+        return inspectStreams().values().stream()
+                .filter(stream -> stream.overlap() != StreamSnapshot.Overlap.NONE)
+                .map(stream -> StreamProgress.decodeProgress(stream.progress()))
+                .filter(progress -> progress.attempt() < StreamProgress.RESERVED_ATTEMPT)
+                .mapToLong(StreamProgress::getLastPublishedEpoch)
+                .max()
+                .orElse(0);
+    }
+
     /** Returns whether a restore or import has continued the predecessor's output, other than {@code exemptId}. It only reads. */
     public boolean isContinued(@Nullable String exemptId) {
         return Stream.of(predecessorId, predecessorId + CONTINUATION_SUFFIX)
@@ -274,7 +285,7 @@ public record OutputSuccession(
                     : "The job may have published output up to epoch=%d, after the savepoint's or export's checkpoint %s"
                             .formatted(progress.epoch() - 1, savepoint);
         }
-        long lastEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
+        long lastEpoch = progress.getLastPublishedEpoch();
         boolean isCovered = lastEpoch <= Math.max(savepoint.epoch(), idleThroughEpoch);
         if (isDeferred && isCovered) {
             return "The job was not stopped, and may have published output after the savepoint's or export's checkpoint "

@@ -203,9 +203,6 @@ public final class Publisher {
         if (--unopenedStreamCount > 0) {
             return;
         }
-        if (workerIndex == 0) {
-            streams.get(0).claimTargets(Objects.requireNonNull(destination), assignment.jobInstanceId(), claimPolicy);
-        }
         for (StreamHandle stream : streams) {
             var takeover = new StreamTakeover(
                     assignment,
@@ -214,6 +211,9 @@ public final class Publisher {
                     () -> getMaxTransactionBytes(stream),
                     (transaction, onVisible) -> stream.publishTransaction(transaction, unused -> onVisible.run()),
                     () -> handleParentOutputPublished(stream));
+            if (stream.getStreamIndex() == 0) {
+                stream.claimTargets(Objects.requireNonNull(destination), assignment.jobInstanceId(), claimPolicy, takeover::findRetirement);
+            }
             stream.readProgress(
                     Objects.requireNonNull(destination),
                     assignment.jobInstanceId(),

@@ -1,5 +1,8 @@
 package io.keylane.engine.output;
 
+import io.keylane.api.connector.TargetClaim;
+import java.util.function.Function;
+import java.util.List;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
@@ -74,12 +77,20 @@ final class StreamHandle {
                 onOpened);
     }
 
-    /** A refusal prevents all later calls. */
-    void claimTargets(Destination destination, String jobInstanceId, ClaimPolicy policy) {
+    /** A refusal prevents all later calls. A retired instance claims nothing, because its successor's claim must remain the last. */
+    void claimTargets(Destination destination, String jobInstanceId, ClaimPolicy policy, Function<StreamProgress, @Nullable String> findRetirement) {
+        Consumer<List<TargetClaim>> checkClaims = claims -> {
+            StreamSnapshot stream = destination.inspectStream(jobInstanceId, streamIndex);
+            String retirement = stream == null ? null : findRetirement.apply(StreamProgress.decodeProgress(stream.progress()));
+            if (retirement != null) {
+                throw new ConnectorException(retirement);
+            }
+            policy.checkStart(claims);
+        };
         runAction(
                 blockingLoop,
                 "start",
-                () -> destination.claimTargets(policy.jobName(), jobInstanceId, policy::checkStart),
+                () -> destination.claimTargets(policy.jobName(), jobInstanceId, checkClaims),
                 () -> {});
     }
 

@@ -51,6 +51,11 @@ public record StreamProgress(int attempt, long epoch, long recordIndex, int stre
         return UUID.fromString(instanceId).getLeastSignificantBits();
     }
 
+    /** Returns the last epoch of which any record may be published. It does not apply to the marker of a restore. */
+    public long getLastPublishedEpoch() {
+        return recordIndex > 0 ? epoch : epoch - 1;
+    }
+
     public byte[] encodeProgress() {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(VERSION);

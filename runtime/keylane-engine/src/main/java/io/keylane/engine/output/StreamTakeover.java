@@ -91,6 +91,12 @@ final class StreamTakeover {
                 && (progress.epoch() > publishedEpoch || (hasPosition && !isBehindDeletedOutput(progress)));
     }
 
+    /** Returns why the job must not publish if a restore or import has retired the stream with {@code progress}, otherwise null. */
+    @Nullable
+    String findRetirement(StreamProgress progress) {
+        return progress.attempt() == StreamProgress.RETIRED_ATTEMPT && !isMarkerOfDiscardedRestore(progress) ? findConflict(progress) : null;
+    }
+
     private boolean isMarkerOfDiscardedRestore(StreamProgress progress) {
         return progress.attempt() >= StreamProgress.RESERVED_ATTEMPT
                 && assignment.takeover().discardedInstanceIds().stream()
@@ -170,10 +176,9 @@ final class StreamTakeover {
 
     /** No attempt after the parent's has completed a checkpoint, so the only progress that it can have is its start marker. */
     private boolean isBeyondParent(StreamProgress progress) {
-        long lastTouchedEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
         return progress.attempt() > parent.attempt()
                 ? progress.epoch() != assignment.parent().epoch() + 1 || progress.recordIndex() > 0
-                : lastTouchedEpoch > parent.epoch();
+                : progress.getLastPublishedEpoch() > parent.epoch();
     }
 
     private void publishFrom(StreamProgress start) {

@@ -24,6 +24,7 @@ public final class FakeDestination implements Destination {
     public StreamSnapshot.Overlap overlap = StreamSnapshot.Overlap.SHARED;
     public boolean hasUntrackedOutput;
     final List<TargetClaim> claims = new ArrayList<>();
+    int claimCount;
     boolean defersProgress;
 
     /** Whether a publication stays pending while another is announced. */
@@ -79,6 +80,7 @@ public final class FakeDestination implements Destination {
     @Override
     public void claimTargets(String jobName, String jobInstanceId, Consumer<List<TargetClaim>> checkClaims) {
         checkClaims.accept(claims);
+        claimCount++;
     }
 
     /** All jobs share their streams, but the record of a continuation is separate. */

@@ -237,10 +237,12 @@ class PublisherTest {
                         .findRepeatedOutput(restoreId, true))
                 .isNull();
         discardedIds = List.of(isDiscarded ? restoreId : new UUID(0, 2).toString());
+        destination.claimCount = 0;
 
         Publisher successor = startSingleWorker(2, new CheckpointId(1, parentEpoch));
 
         assertThat(successor.isTakeoverComplete()).isEqualTo(expectedFailure.isEmpty());
+        assertThat(destination.claimCount).isEqualTo(isDiscarded ? 1 : 0);
         for (int index = 0; index < STREAM_COUNT; index++) {
             int attempt = StreamProgress.decodeProgress(destination.progressByStream.get(index))
                     .attempt();

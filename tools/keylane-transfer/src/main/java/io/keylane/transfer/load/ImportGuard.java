@@ -110,7 +110,7 @@ public record ImportGuard(
 
     /**
      * Returns whether the destination has only output that {@code job} has written or continues, which the other checks
-     * cover. Refuses the import if another job than the exported one has continued {@code job}.
+     * cover. Refuses the import if another job than the exported one, or a newer copy of {@code job}, has continued it.
      */
     private boolean inheritsOutput(OutputResponse job, Destination destination) {
         if (job.instanceId().isEmpty()) {
@@ -118,7 +118,11 @@ public record ImportGuard(
         }
         var succession = new OutputSuccession(destination, job.instanceId(), job.checkpoint(), 0)
                 .withDiscardedIds(job.discardedInstanceIds());
-        if (!succession.isContinued(null)) {
+        long publishedEpoch = succession.findLastPublishedEpoch();
+        if (publishedEpoch > Math.max(job.checkpoint().epoch(), job.lastOutputEpoch())) {
+            throw OutputGuard.createRefusal("The job's data is an older copy: its output reaches epoch=%d, after its checkpoint %s"
+                    .formatted(publishedEpoch, job.checkpoint()));
+        } else if (!succession.isContinued(null)) {
             return destination.isAdmitted(job.instanceId());
         } else if (succession.isContinued(header.jobInstanceId())) {
             throw OutputGuard.createRefusal("A restore or import has continued the replaced job's output");

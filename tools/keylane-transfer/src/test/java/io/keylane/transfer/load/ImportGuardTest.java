@@ -283,6 +283,20 @@ class ImportGuardTest {
         assertThat(job.progress.get("original/0")).isEqualTo(progress);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {OFFSETS, PUBLISHED_EXPORT})
+    void refusesToReplaceOlderCopyOfJob(String header) {
+        OutputResponse olderCopy = describeJob("original", 0, List.of(), 0);
+        long nextEpoch = olderCopy.checkpoint().epoch() + 1;
+        job.progress.put("original/0", new StreamProgress(2, nextEpoch, 0).encodeProgress());
+        assertThat(findRefusal(olderCopy, header, false)).isNull();
+
+        job.progress.put("original/1", new StreamProgress(2, nextEpoch, 1).encodeProgress());
+
+        assertThat(findRefusal(olderCopy, header, false)).hasMessageContainingAll("older copy", "--repeat-output");
+        assertThat(findRefusal(olderCopy, header, true)).isNull();
+    }
+
     @ParameterizedTest(name = "replacesJob={0}")
     @ValueSource(booleans = {false, true})
     void retiresJobOfOtherClusterThatImportContinuesExactly(boolean replacesJob) {
