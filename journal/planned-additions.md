@@ -26,7 +26,7 @@ Only the last was built.
 that sees the partitions first would start a merge. So the command proposes, adds, checks that no record lies beyond the offsets, and confirms. A worker waits for a proposal only while
 that check could still pass, so an abandoned one blocks nothing once producers write. The check ignores transaction markers, which brokers write after a commit has returned.
 
-**Former counts stay until their boundary is covered.** A job that loses the topic or its permission then merges, instead of reading in any order. An unplanned addition before a boundary is merged only up
+**Former counts stay until their boundary is covered.** A job that loses the topic then merges, instead of reading in any order. An unplanned addition before a boundary is merged only up
 to it, and one after it only from there.
 
 **Partitions beyond the boundary are assigned, but not opened.** Omitting them would lose a new job's start offsets. Opening them would hold the watermark for the whole backlog.
@@ -72,3 +72,20 @@ The first run had four seconds of 424 to 664 ms during the repair, and the third
 
 `PartitionAdditionTest` (the command's crashes, transactions, readers, samples), `AlignmentTest` (attempts), `WorkerTest.registersAddedPartitionsOnlyWithTheirBoundaries`, and
 `AddedPartitionIT.keepsOrderThroughPlannedAdditionsAfterSavepoint`, whose timestamps decrease at each addition.
+
+## An independent attempt to break it
+
+With 200 keys whose timestamps fall at each addition, the order held for transactions that stay open across two boundaries, a restore with running workers, starts at a timestamp and at the end,
+retention beyond a boundary in one partition with and without a declared count, the kill of each of three brokers during the command, and timers with idle partitions in a recreated topic. Three cases failed:
+
+| Case | Result | Fix | Test |
+|---|---|---|---|
+| A follower is killed before a producer with `acks=1` flushes | The boundary was the high watermark, below 200 acknowledged records; 4 keys were reversed. | The boundary and each check of the pause wait until the high watermarks reach the log ends. The log end itself could be truncated. | `StalledFollowerTest.placesBoundaryAfterRecordThatOnlyLeaderHasAcknowledged` |
+| The job may not read the boundaries | It merged, and reversed 98 keys. | A running job waits for the permission, and no merge starts without it. Kafka does not tell such a client whether the topic exists. Requiring it at each start would also stop jobs whose input never grows. | `PermissionsTest` |
+| The boundary topic exists with `cleanup.policy=delete` | The command stored boundaries that would expire. | It refuses before the pause. | `PartitionAdditionTest.refusesLogTopicWhoseRecordsExpire` |
+
+Two assumptions remain:
+
+- **Producers resume with the new count.** A record does not show its count unless the partitioner is known. Even then, another task can commit the key's later record before the
+  earlier one is read, so only a merge after each addition would prevent the reversal.
+- **A new job with a custom partitioner declares an unplanned addition.** Once retention has trimmed the last partition, only a scan of all keys distinguishes that from a topic that never grew.

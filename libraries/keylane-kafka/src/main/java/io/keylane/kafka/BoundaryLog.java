@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -33,6 +35,10 @@ final class BoundaryLog {
     static final String LOG_TOPIC = "keylane-partition-boundaries";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BoundaryLog.class);
+    private static final String REFUSAL = "this client may not read topic '%s'".formatted(LOG_TOPIC);
+
+    /** The topics whose last lookup in this process lacked the permission. Each task has its own source, which makes no lookup. */
+    private static final Set<Fetcher.Topic> REFUSED_TOPICS = ConcurrentHashMap.newKeySet();
 
     enum State {
         /** Written before the partitions are added, so that a worker that sees them waits for the confirmation. */
@@ -58,16 +64,37 @@ final class BoundaryLog {
         return new ProducerRecord<>(LOG_TOPIC, 0, key.getBytes(UTF_8), value.getBytes(UTF_8));
     }
 
-    /** Returns the confirmed boundaries up to {@code partitionCount}, ascending. It waits while a proposed one can still be confirmed. */
-    List<PartitionBoundary> awaitBoundaries(int partitionCount) {
-        try {
-            return partitionCount > 1 && hasLogTopic(partitionCount) ? awaitConfirmations(partitionCount) : List.of();
-        } catch (TopicAuthorizationException exception) {
-            LOGGER.warn(
-                    "This client may not read topic '{}', so it treats each addition of partitions to topic '{}' as unplanned",
-                    LOG_TOPIC,
-                    topic.name());
-            return List.of();
+    /**
+     * Returns the confirmed boundaries up to {@code partitionCount}, ascending. It waits while a proposed one can still be confirmed.
+     *
+     * @param awaitsPermission whether a client that may not read {@link #LOG_TOPIC} waits, instead of returning no boundary
+     */
+    List<PartitionBoundary> awaitBoundaries(int partitionCount, boolean awaitsPermission) {
+        for (; ; retries.waitBeforeRetry()) {
+            try {
+                List<PartitionBoundary> boundaries = partitionCount > 1 && hasLogTopic(partitionCount)
+                        ? awaitConfirmations(partitionCount)
+                        : List.of();
+                REFUSED_TOPICS.remove(topic);
+                return boundaries;
+            } catch (TopicAuthorizationException exception) {
+                REFUSED_TOPICS.add(topic);
+                if (!awaitsPermission) {
+                    LOGGER.warn(
+                            "An addition of partitions to topic '{}' would stop the job: {}", topic.name(), REFUSAL);
+                    return List.of();
+                }
+                retries.recordError(Errors.REQUEST_TIMED_OUT, REFUSAL);
+            }
+        }
+    }
+
+    /** Must precede a merge, which would order the records around an unknown boundary only by their timestamps. It does not block. */
+    static void requireKnownBoundaries(Fetcher.Topic topic) {
+        if (REFUSED_TOPICS.contains(topic)) {
+            throw new ConnectorException(
+                    "Partitions may have been added to topic '%s', but %s. Grant Read and Describe on it, and restart the workers"
+                            .formatted(topic.name(), REFUSAL));
         }
     }
 
@@ -118,8 +145,7 @@ final class BoundaryLog {
      */
     @Nullable
     Integer findPartitionBeyondBoundary(PartitionBoundary boundary, int partitionCount) {
-        List<Long> endOffsets =
-                TopicOffsets.listOffsets(retries, topic.name(), partitionCount, OffsetQuery.Target.HIGH_WATERMARK);
+        List<Long> endOffsets = TopicOffsets.awaitReplicatedOffsets(retries, topic.name(), partitionCount);
         for (int partition = 0; partition < partitionCount; partition++) {
             long[] nextOffset = {
                 partition < boundary.getFormerPartitionCount()

@@ -51,6 +51,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     /** Only these replace a merge, because a wrapper may not forward {@link #discoverBoundaries}. */
     private volatile List<PartitionBoundary> reportedBoundaries = List.of();
 
+    private volatile int startPartitionCount;
     private volatile String boundaryFailure = "";
     private volatile boolean hasStartSearchFailed;
 
@@ -79,11 +80,13 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     @Override
     public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
         var identifiedTopic = new Fetcher.Topic(properties, topic, identity);
+        startPartitionCount = startPartitionCount == 0 ? partitionCount : startPartitionCount;
+        boolean hasGrown = partitionCount > startPartitionCount;
         try {
             reportedBoundaries = getClients()
-                    .runRequests(
-                            "read the boundaries of topic '%s'".formatted(topic),
-                            retries -> new BoundaryLog(retries, identifiedTopic).awaitBoundaries(partitionCount));
+                    .runRequests("read the boundaries of topic '%s'".formatted(topic), retries -> new BoundaryLog(
+                                    retries, identifiedTopic)
+                            .awaitBoundaries(partitionCount, hasGrown));
         } catch (ConnectorException exception) {
             boundaryFailure = String.valueOf(exception.getMessage());
             throw exception;
@@ -224,15 +227,17 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                                     + " must forward discoverKeyMovement, discoverBoundaries and setAlignment")
                             .formatted(topic));
         }
-        return current.getPartitionCounts().size() == 1
-                ? new KafkaReader(identifiedTopic, List.copyOf(partitions), current, wakeUp)
-                : new MergingReader(
-                        identifiedTopic,
-                        List.copyOf(partitions),
-                        current,
-                        getSwitchTimeoutMillis(),
-                        MergingReader.DEFAULT_BUFFER_BYTES,
-                        wakeUp);
+        if (current.getPartitionCounts().size() == 1) {
+            return new KafkaReader(identifiedTopic, List.copyOf(partitions), current, wakeUp);
+        }
+        BoundaryLog.requireKnownBoundaries(identifiedTopic);
+        return new MergingReader(
+                identifiedTopic,
+                List.copyOf(partitions),
+                current,
+                getSwitchTimeoutMillis(),
+                MergingReader.DEFAULT_BUFFER_BYTES,
+                wakeUp);
     }
 
     /** Returns the time after an addition in which producers may still write with the former partition count. */

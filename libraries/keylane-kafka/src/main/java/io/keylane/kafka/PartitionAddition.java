@@ -4,7 +4,6 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
-import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.RetryLoop;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +93,13 @@ public final class PartitionAddition implements AutoCloseable {
             awaitResult(admin.createTopics(List.of(logTopic)).all());
         }
         producer.partitionsFor(BoundaryLog.LOG_TOPIC);
+        String policy = runRequests(retries -> new ClusterAdmin(retries).describeTopicConfig(BoundaryLog.LOG_TOPIC))
+                .get(TopicConfig.CLEANUP_POLICY_CONFIG);
+        if (!TopicConfig.CLEANUP_POLICY_COMPACT.equals(policy)) {
+            throw new ConnectorException(
+                    "Topic '%s' has cleanup.policy=%s, expected compact, so its boundaries would expire"
+                            .formatted(BoundaryLog.LOG_TOPIC, policy));
+        }
     }
 
     PartitionBoundary proposeBoundary() {
@@ -103,8 +109,7 @@ public final class PartitionAddition implements AutoCloseable {
                     .formatted(topic.name(), partitionCount));
         }
         var boundary = new PartitionBoundary(
-                runRequests(retries -> TopicOffsets.listOffsets(
-                        retries, topic.name(), partitionCount, OffsetQuery.Target.HIGH_WATERMARK)),
+                runRequests(retries -> TopicOffsets.awaitReplicatedOffsets(retries, topic.name(), partitionCount)),
                 newPartitionCount);
         writeEntry(BoundaryLog.State.PROPOSED, boundary);
         Utils.sleep(PAUSE_CHECK_MILLIS);

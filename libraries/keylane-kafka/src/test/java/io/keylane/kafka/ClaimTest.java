@@ -1,6 +1,5 @@
 package io.keylane.kafka;
 
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.ConnectorException;
@@ -9,6 +8,7 @@ import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.connector.TargetClaim;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,9 +93,12 @@ class ClaimTest extends BrokerFixture {
         }
 
         assertThat(tryClaim(JOB_NAME, "empty")).isFalse();
-        assertThat(destination.listClaims(JOB_NAME)).map(TargetClaim::jobInstanceId).containsExactly(instanceId);
+        assertThat(destination.listClaims(JOB_NAME))
+                .map(TargetClaim::jobInstanceId)
+                .containsExactly(instanceId);
 
-        destination.claimTargets("other", instanceId, claims -> assertThat(claims).isEmpty());
+        destination.claimTargets(
+                "other", instanceId, claims -> assertThat(claims).isEmpty());
         assertThat(tryClaim(JOB_NAME, "empty")).isTrue();
     }
 

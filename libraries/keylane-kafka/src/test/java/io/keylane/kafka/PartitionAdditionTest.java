@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -135,6 +136,19 @@ class PartitionAdditionTest extends BrokerFixture {
     }
 
     @Test
+    void refusesLogTopicWhoseRecordsExpire() throws Exception {
+        proposeBoundary(3);
+        var logTopic = new ConfigResource(ConfigResource.Type.TOPIC, BoundaryLog.LOG_TOPIC);
+        broker.changeConfig(logTopic, "cleanup.policy", "compact,delete");
+        try {
+            assertThatThrownBy(() -> addPartitions(3)).hasMessageContaining("cleanup.policy=compact,delete");
+            assertThat(source.discoverPartitions()).hasSize(2);
+        } finally {
+            broker.changeConfig(logTopic, "cleanup.policy", "compact");
+        }
+    }
+
+    @Test
     void samplesCustomPartitionerInFewRequestsWithoutMerge() throws Exception {
         createEmptyTopic(60);
         produceRound(60, "key", 0, "first");
@@ -235,7 +249,7 @@ class PartitionAdditionTest extends BrokerFixture {
             new BoundaryLog(
                             new RetryLoop(client, "read boundaries", 2000),
                             new Fetcher.Topic(cluster.getProperties(), topic, start.identity()))
-                    .awaitBoundaries(partitionCount);
+                    .awaitBoundaries(partitionCount, true);
         }
     }
 

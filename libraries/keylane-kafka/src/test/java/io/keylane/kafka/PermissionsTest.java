@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
@@ -71,6 +74,7 @@ class PermissionsTest {
                 assertThat(writer.defersProgress()).isTrue();
             }
             assertFinishedStreamNeedsNoFormerTopic(broker, cluster);
+            assertOnlyAdditionNeedsBoundaries(broker, cluster);
         }
     }
 
@@ -128,6 +132,31 @@ class PermissionsTest {
 
         assertThat(retention.isExpiring(0, 0, System.currentTimeMillis())).isTrue();
         assertThat(retention.isExpiring(0, 1, 0)).isFalse();
+    }
+
+    private static void assertOnlyAdditionNeedsBoundaries(TestBroker broker, KafkaCluster cluster) throws Exception {
+        broker.createTopic(new NewTopic("job-input", 2, (short) 1));
+        KafkaSource source = KafkaSource.builder(cluster, "job-input").build();
+        List<PartitionOffset> starts = source.discoverPartitions();
+        String identity = starts.get(0).identity();
+        var merge = new ManualAlignment(List.of(1, 2));
+
+        assertThat(source.discoverBoundaries(identity, 2)).isEmpty();
+        new TestReader(source, starts, new ManualAlignment(List.of(2))).close();
+        assertThatThrownBy(() ->
+                        new TestReader(KafkaSource.builder(cluster, "job-input").build(), starts, merge).close())
+                .hasMessageContaining(BoundaryLog.LOG_TOPIC);
+
+        try (var addition =
+                new PartitionAddition(KafkaCluster.builder(broker.getAddress()).build(), "job-input", 3)) {
+            PartitionBoundary boundary = addition.addPartitions(() -> {});
+            assertThatThrownBy(() -> source.discoverBoundaries(identity, 3))
+                    .hasMessageContaining(BoundaryLog.LOG_TOPIC);
+            grantOperations(broker, ResourceType.TOPIC, BoundaryLog.LOG_TOPIC, AclOperation.READ);
+
+            assertThat(source.discoverBoundaries(identity, 3)).containsExactly(boundary);
+            new TestReader(source, starts, merge).close();
+        }
     }
 
     /** Only the broker's anonymous user may use the former topic. */

@@ -53,4 +53,29 @@ class StalledFollowerTest {
             }
         }
     }
+
+    @Test
+    @Timeout(120)
+    void placesBoundaryAfterRecordThatOnlyLeaderHasAcknowledged(@TempDir Path directory) throws Exception {
+        try (TestBroker leader = new TestBroker(directory.resolve("1"), null, LEADER_PROPERTIES);
+                TestBroker follower = new TestBroker(directory.resolve("2"), leader, FOLLOWER_PROPERTIES);
+                var producer = new KafkaProducer<>(
+                        Map.of("bootstrap.servers", leader.getAddress(), "acks", "1"),
+                        new StringSerializer(),
+                        new StringSerializer())) {
+            follower.createTopic(new NewTopic("input", Map.of(0, List.of(1, 2))));
+            leader.createTopic(new NewTopic(BoundaryLog.LOG_TOPIC, Map.of(0, List.of(1)))
+                    .configs(Map.of("cleanup.policy", "compact")));
+            producer.send(new ProducerRecord<>("input", "a")).get();
+            try (var addition = new PartitionAddition(
+                    KafkaCluster.builder(leader.getAddress()).build(), "input", 2)) {
+                addition.createLogTopic();
+                var heldFetch = leader.getProxy().holdNextRequest(ApiKeys.FETCH).get();
+                producer.send(new ProducerRecord<>("input", "b")).get();
+
+                assertThat(addition.proposeBoundary().offsets()).containsExactly(2L);
+                heldFetch.client().close();
+            }
+        }
+    }
 }

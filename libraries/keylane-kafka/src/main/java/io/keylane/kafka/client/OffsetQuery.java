@@ -43,7 +43,7 @@ public final class OffsetQuery {
                 new Target(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
         public static final Target HIGH_WATERMARK =
                 new Target(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
-        static final Target LOG_END = new Target(ListOffsetsRequest.LATEST_TIMESTAMP, null);
+        public static final Target LOG_END = new Target(ListOffsetsRequest.LATEST_TIMESTAMP, null);
     }
 
     private record Call(BrokerCall call, int brokerId, boolean isToLeader) {}

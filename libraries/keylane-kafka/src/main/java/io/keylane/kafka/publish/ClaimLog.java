@@ -1,19 +1,19 @@
 package io.keylane.kafka.publish;
 
-import java.util.stream.Stream;
-import java.util.HashSet;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.LogScanner;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -42,7 +42,8 @@ public final class ClaimLog implements AutoCloseable {
 
     /** See {@link io.keylane.api.connector.Destination#listClaims}. */
     public List<TargetClaim> listClaims() {
-        return readClaims(config.lookUpEndOffset(retries, log), claim -> true).selectClaims(describeTopics().keySet());
+        return readClaims(config.lookUpEndOffset(retries, log), claim -> true)
+                .selectClaims(describeTopics().keySet());
     }
 
     /** See {@link io.keylane.api.connector.Destination#claimTargets}. */
@@ -115,7 +116,8 @@ public final class ClaimLog implements AutoCloseable {
                     continue;
                 }
                 claims.unclaimed.addClaim(claim);
-                if (claim.jobName().equals(jobName) && lastOffsetsByTopicId.getOrDefault(claim.topicId(), -1L) < claim.checkedOffset()) {
+                if (claim.jobName().equals(jobName)
+                        && lastOffsetsByTopicId.getOrDefault(claim.topicId(), -1L) < claim.checkedOffset()) {
                     lastOffsetsByTopicId.put(claim.topicId(), record.offset());
                     claims.stored.add(claim);
                     if (!visitor.test(claim)) {
@@ -134,7 +136,8 @@ public final class ClaimLog implements AutoCloseable {
                             unclaimed.listClaims(topicIds).stream(),
                             stored.stream()
                                     .filter(claim -> topicIds.contains(claim.topicId()))
-                                    .map(claim -> new TargetClaim("topic '%s'".formatted(claim.topic()), claim.instanceId())))
+                                    .map(claim ->
+                                            new TargetClaim("topic '%s'".formatted(claim.topic()), claim.instanceId())))
                     .toList();
         }
     }

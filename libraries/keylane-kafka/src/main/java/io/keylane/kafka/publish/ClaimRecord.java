@@ -34,7 +34,8 @@ record ClaimRecord(String jobName, String topic, Uuid topicId, String instanceId
             throw new ConnectorException("A claim of topic '%s' has version=%d, expected %d"
                     .formatted(keyParts[2], version, FORMAT_VERSION));
         }
-        return new ClaimRecord(keyParts[3],
+        return new ClaimRecord(
+                keyParts[3],
                 keyParts[2],
                 new Uuid(reader.readLong(), reader.readLong()),
                 reader.readString(),

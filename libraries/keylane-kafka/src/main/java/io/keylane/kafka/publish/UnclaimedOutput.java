@@ -43,9 +43,11 @@ final class UnclaimedOutput {
     Collection<TargetClaim> listClaims(Set<Uuid> topicIds) {
         Map<Uuid, TargetClaim> claimsByTopicId = new HashMap<>();
         progressByInstanceId.forEach((instanceId, progress) -> {
-            for (ProgressRecord.Topic topic : ProgressRecord.decodeRecord(progress).topics()) {
+            for (ProgressRecord.Topic topic :
+                    ProgressRecord.decodeRecord(progress).topics()) {
                 if (topicIds.contains(topic.id()) && !topic.isFormer() && !claimedTopicIds.contains(topic.id())) {
-                    String target = "topic '%s' (before release 0.4.0, so perhaps under another job name)".formatted(topic.name());
+                    String target = "topic '%s' (before release 0.4.0, so perhaps under another job name)"
+                            .formatted(topic.name());
                     claimsByTopicId.put(topic.id(), new TargetClaim(target, instanceId));
                 }
             }

@@ -212,7 +212,11 @@ public final class Publisher {
                     (transaction, onVisible) -> stream.publishTransaction(transaction, unused -> onVisible.run()),
                     () -> handleParentOutputPublished(stream));
             if (stream.getStreamIndex() == 0) {
-                stream.claimTargets(Objects.requireNonNull(destination), assignment.jobInstanceId(), claimPolicy, takeover::findRetirement);
+                stream.claimTargets(
+                        Objects.requireNonNull(destination),
+                        assignment.jobInstanceId(),
+                        claimPolicy,
+                        takeover::findRetirement);
             }
             stream.readProgress(
                     Objects.requireNonNull(destination),

@@ -1,20 +1,20 @@
 package io.keylane.engine.output;
 
-import io.keylane.api.connector.TargetClaim;
-import java.util.function.Function;
-import java.util.List;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.connector.TargetClaim;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,10 +78,15 @@ final class StreamHandle {
     }
 
     /** A refusal prevents all later calls. A retired instance claims nothing, because its successor's claim must remain the last. */
-    void claimTargets(Destination destination, String jobInstanceId, ClaimPolicy policy, Function<StreamProgress, @Nullable String> findRetirement) {
+    void claimTargets(
+            Destination destination,
+            String jobInstanceId,
+            ClaimPolicy policy,
+            Function<StreamProgress, @Nullable String> findRetirement) {
         Consumer<List<TargetClaim>> checkClaims = claims -> {
             StreamSnapshot stream = destination.inspectStream(jobInstanceId, streamIndex);
-            String retirement = stream == null ? null : findRetirement.apply(StreamProgress.decodeProgress(stream.progress()));
+            String retirement =
+                    stream == null ? null : findRetirement.apply(StreamProgress.decodeProgress(stream.progress()));
             if (retirement != null) {
                 throw new ConnectorException(retirement);
             }

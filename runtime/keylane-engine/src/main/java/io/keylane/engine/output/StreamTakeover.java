@@ -94,7 +94,9 @@ final class StreamTakeover {
     /** Returns why the job must not publish if a restore or import has retired the stream with {@code progress}, otherwise null. */
     @Nullable
     String findRetirement(StreamProgress progress) {
-        return progress.attempt() == StreamProgress.RETIRED_ATTEMPT && !isMarkerOfDiscardedRestore(progress) ? findConflict(progress) : null;
+        return progress.attempt() == StreamProgress.RETIRED_ATTEMPT && !isMarkerOfDiscardedRestore(progress)
+                ? findConflict(progress)
+                : null;
     }
 
     private boolean isMarkerOfDiscardedRestore(StreamProgress progress) {

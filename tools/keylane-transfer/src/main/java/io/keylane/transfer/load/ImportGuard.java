@@ -120,8 +120,9 @@ public record ImportGuard(
                 .withDiscardedIds(job.discardedInstanceIds());
         long publishedEpoch = succession.findLastPublishedEpoch();
         if (publishedEpoch > Math.max(job.checkpoint().epoch(), job.lastOutputEpoch())) {
-            throw OutputGuard.createRefusal("The job's data is an older copy: its output reaches epoch=%d, after its checkpoint %s"
-                    .formatted(publishedEpoch, job.checkpoint()));
+            throw OutputGuard.createRefusal(
+                    "The job's data is an older copy: its output reaches epoch=%d, after its checkpoint %s"
+                            .formatted(publishedEpoch, job.checkpoint()));
         } else if (!succession.isContinued(null)) {
             return destination.isAdmitted(job.instanceId());
         } else if (succession.isContinued(header.jobInstanceId())) {
