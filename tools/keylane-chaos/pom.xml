@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-gateway-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-cli</artifactId>
     </dependency>
     <dependency>

@@ -30,6 +30,7 @@ class ChaosIT {
         assertThat(report.path("fault_counts")).isNotEmpty();
         assertThat(report.path("verified_record_count").asLong()).isGreaterThan(60_000);
         assertThat(report.path("timed_score_count").asLong()).isGreaterThan(59_000);
+        assertThat(report.path("lookup_answer_count").asLong()).isPositive();
         assertThat(report.path("compared_entry_count").asLong()).isPositive();
         assertThat(directory.resolve("cluster/logs/worker-0.log")).content().contains("without transactions");
         assertThat(Keylane.findProcesses(directory)).isEmpty();

@@ -26,6 +26,8 @@ record ChaosReport(
         int comparedExportCount,
         int failedExportCount,
         long comparedEntryCount,
+        int lookupAnswerCount,
+        int failedLookupCount,
         Map<Role, Long> peakResidentMebibytes,
         Map<Promise, Long> violationCounts,
         List<String> violations) {
@@ -37,6 +39,7 @@ record ChaosReport(
         output.printf(
                 "Compared %,d state entries in %d exports (%d prevented by faults)%n",
                 comparedEntryCount, comparedExportCount, failedExportCount);
+        output.printf("Looked up %,d cards (%d requests prevented by faults)%n", lookupAnswerCount, failedLookupCount);
         output.printf("Peak resident MiB: %s%n", peakResidentMebibytes);
         violationCounts.forEach(
                 (promise, count) -> output.printf("%s %6d violations  %s%n", promise, count, promise.getSummary()));

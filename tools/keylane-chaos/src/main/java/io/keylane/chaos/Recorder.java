@@ -1,5 +1,7 @@
 package io.keylane.chaos;
 
+import io.keylane.gatewayclient.GatewayClient;
+import java.io.IOException;
 import fraudchecker.kafka.PartitionScanner;
 import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.Topics;
@@ -39,6 +41,7 @@ final class Recorder {
     private static final int MAX_CHECKPOINTS_PER_POLL = 4096;
     private static final Duration POLL_PAUSE = Duration.ofMillis(500);
     private static final Duration EXPORT_PAUSE = Duration.ofSeconds(5);
+    private static final Duration LOOKUP_PAUSE = Duration.ofMillis(50);
     private static final Duration OUTPUT_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
 
@@ -54,8 +57,11 @@ final class Recorder {
     private final ScoreObserver observer;
     private final CheckpointLedger ledger;
     private final StateSampler sampler;
+    private final CommandRunner commands;
+    private final LookupSampler lookups;
     private final List<RepeatingTask> tasks = new ArrayList<>();
     private @Nullable RepeatingTask exportTask;
+    private @Nullable GatewayClient gateway;
 
     Recorder(
             CommandRunner commands,
@@ -71,6 +77,8 @@ final class Recorder {
         this.client = client;
         this.violations = violations;
         this.log = log;
+        this.commands = commands;
+        lookups = new LookupSampler(workload, violations);
         observer = new ScoreObserver(topics, workload.partitionCount());
         ledger = new CheckpointLedger(violations);
         StateCheck.Input input = (partition, startOffset, endOffset, model) -> PartitionScanner.scanRange(
@@ -87,7 +95,7 @@ final class Recorder {
                 log);
     }
 
-    void startRecording(ProcessMonitor processMonitor, boolean checksState) {
+    void startRecording(ProcessMonitor processMonitor, boolean checksState) throws IOException {
         tasks.add(new RepeatingTask("score-observer", Duration.ZERO, observer::pollScores));
         tasks.add(new RepeatingTask("process-monitor", POLL_PAUSE, processMonitor::sampleNodes));
         tasks.add(new RepeatingTask("checkpoint-poller", POLL_PAUSE, () -> {
@@ -99,6 +107,9 @@ final class Recorder {
         }));
         if (checksState) {
             exportTask = new RepeatingTask("state-sampler", EXPORT_PAUSE, sampler::sampleState);
+GatewayClient started = LookupSampler.startGateway(commands);
+gateway = started;
+tasks.add(new RepeatingTask("lookup-sampler", LOOKUP_PAUSE, () -> lookups.sampleCards(started)));
         }
     }
 
@@ -146,8 +157,12 @@ final class Recorder {
     }
 
     /** Checks the stopped recording against the checkpoints. Returns the number of checked scores. */
-    long checkHistory(List<FaultInjector.QuorumLoss> quorumLosses) throws InterruptedException {
+    long checkHistory(List<FaultInjector.QuorumLoss> quorumLosses) throws ExecutionException, InterruptedException {
+        if (gateway != null && !lookups.sampleCards(gateway)) {
+            violations.addViolation(Promise.P5, "the gateway of the healthy cluster answers no lookup");
+        }
         pollCheckpoints();
+        lookups.checkAnswers(topics, ledger.getCompleted());
         sampler.getResults().forEach(result -> ledger.checkExport(result.header()));
         quorumLosses.forEach(loss -> ledger.checkQuorumLoss(loss.startEpochMillis(), loss.endEpochMillis()));
         return checkVisibility();
@@ -160,6 +175,10 @@ final class Recorder {
     CheckpointLedger getLedger() {
         return ledger;
     }
+
+    LookupSampler getLookups() {
+return lookups;
+}
 
     StateSampler getSampler() {
         return sampler;

@@ -1,5 +1,7 @@
 package io.keylane.benchmark.process;
 
+import io.keylane.admin.Polling;
+import java.time.Duration;
 import io.keylane.launcher.process.DetachedProcess;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
@@ -35,6 +37,15 @@ public record ChildProcess(Process process, Path logFile) {
             throw createFailure();
         }
         return AdminJson.MAPPER.readValue(report, type);
+    }
+
+    /** Waits until a server has printed a JSON object, and returns that line. */
+    public String waitForReportLine() {
+        Polling.waitUntil(Duration.ofMinutes(2), () -> !process.isAlive() || !findReportLine().isEmpty());
+        if (findReportLine().isEmpty()) {
+            throw createFailure();
+        }
+        return findReportLine();
     }
 
     /** Returns the last line that is a JSON object, or an empty string. */

@@ -6,7 +6,6 @@ import fraudchecker.produce.Phase;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.watch.ManifestReader;
 import fraudchecker.watch.WatchReport;
-import io.keylane.admin.Polling;
 import io.keylane.benchmark.process.ChildProcess;
 import io.keylane.benchmark.process.ProcessGroup;
 import io.keylane.benchmark.scenario.Load;
@@ -60,10 +59,7 @@ final class CheckerCommands {
                         "--port=" + slot.getBrokerPort(),
                         "--data=" + slot.getDataDirectory().resolve("kafka")));
         broker = process;
-        Polling.waitUntil(
-                TIMEOUT,
-                () -> !process.process().isAlive() || !process.findReportLine().isEmpty());
-        if (!process.findReportLine().contains("\"ready\"")) {
+        if (!process.waitForReportLine().contains("\"ready\"")) {
             throw process.createFailure();
         }
         startProducer("--topics-only").waitForSuccess();

@@ -1,5 +1,6 @@
 package io.keylane.benchmark.run;
 
+import io.keylane.benchmark.lookup.LookupLoad;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.watch.WatchReport;
 import io.keylane.benchmark.process.ChildProcess;
@@ -112,7 +113,15 @@ public final class SlotRunner {
             var keylane =
                     new KeylaneSystem(plan.distribution(), benchmarkCase.getJobName(), keylaneOptions, deployment);
             prepareKeylane(plan, checker, keylane);
+            ChildProcess lookups = benchmarkCase.sendsLookups() ? keylane.startLookups(slot.clientCores(), checker.getBootstrapServers()) : null;
             watch = new MeasuredPhase(plan, checker, keylane, figures).measurePhase(keylane::injectFault);
+            if (lookups != null) {
+                LookupLoad.Report report = lookups.waitForReport(LookupLoad.Report.class);
+                figures.putAll(report.figures());
+                if (!report.defect().isEmpty()) {
+                    throw new StartupException("The lookups have a defect: " + report.defect());
+                }
+            }
         } else {
             var flink = new FlinkSystem(
                     tools.getFlinkPeer(), benchmarkCase.getEngine() == Case.Engine.FLINK_REMOTE, deployment);

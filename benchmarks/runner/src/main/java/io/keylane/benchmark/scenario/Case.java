@@ -45,6 +45,7 @@ public final class Case {
     private double stateMemoryShare;
     private int liveBytesPerPreloadEvent;
     private boolean measuresTimers;
+    private boolean sendsLookups;
     private boolean restartsAfterPreload;
 
     /** {@code name} is SCENARIO or SCENARIO/VARIANT. The default is Keylane on a backlog of {@code standard}. */
@@ -114,6 +115,11 @@ public final class Case {
         return this;
     }
 
+    Case sendLookups() {
+sendsLookups = true;
+return this;
+}
+
     /** Preloads without this case's arguments, and measures in new processes. */
     Case restartAfterPreload() {
         restartsAfterPreload = true;
@@ -170,6 +176,10 @@ public final class Case {
     public boolean measuresTimers() {
         return measuresTimers;
     }
+
+    public boolean sendsLookups() {
+return sendsLookups;
+}
 
     public boolean restartsAfterPreload() {
         return restartsAfterPreload;

@@ -27,6 +27,7 @@ public final class Catalog {
         addThroughputCases();
         addFlinkCases();
         addHotKeyCases();
+        addLookupCases();
         addStallCases();
         addFaultCases(Math.round(FAULT_SHARE_OF_PEAK * peakRate));
         addLargeStateCases();
@@ -126,6 +127,19 @@ public final class Catalog {
                 .setSeconds(60)
                 .setProperty("hot_card_share", 0.8)
                 .setTarget("other cards' p99 <= 250 ms at 100,000 events/s on one card");
+    }
+
+    private void addLookupCases() {
+        for (String latency : List.of("none", "remote")) {
+            String name = "lookups/" + latency;
+            addLookupLoad(name, latency).sendLookups().setTarget("50,000 keys/s, lookup p99 <= %d ms, age p99 <= 250 ms".formatted(latency.equals("none") ? 5 : 25));
+            addLookupLoad(name + "-baseline", latency);
+            addRatio(name, name + "-baseline", Metric.P99_MS, "< 1.1");
+        }
+    }
+
+    private Case addLookupLoad(String name, String latency) {
+        return addCase(name).setRate(100_000).setSeconds(90).addArguments("--latency", latency);
     }
 
     private void addStallCases() {
