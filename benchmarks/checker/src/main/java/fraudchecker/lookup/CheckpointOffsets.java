@@ -1,8 +1,13 @@
 package fraudchecker.lookup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The input that a shard's state covers at each completed checkpoint. */
@@ -10,26 +15,59 @@ public final class CheckpointOffsets {
     /** The state has the effects of all records below {@code min}, and of none from {@code max} on. */
     record Bounds(long min, long max) {}
 
-    private final Map<String, Map<Integer, Long>> offsetsByCheckpoint = new HashMap<>();
+    private record Position(int attempt, long epoch) {
+        static final Comparator<Position> ORDER = Comparator.comparingInt(Position::attempt).thenComparingLong(Position::epoch);
 
-    /** {@code checkpoints} is that array of {@code keylane checkpoints --json}. */
+        /** A partial checkpoint, such as 1-57.3, has the position of its slowest worker. */
+        static Position parseIdentifier(String identifier) {
+            String[] parts = identifier.replace('.', '-').split("-", -1);
+            return new Position(Integer.parseInt(parts[0]), Long.parseLong(parts[1]));
+        }
+    }
+
+    private final TreeMap<Position, Map<Integer, Long>> alignedOffsets = new TreeMap<>(Position.ORDER);
+
+    /** Those of the last checkpoint with each position. */
+    private final TreeMap<Position, Map<Integer, Long>> highestOffsets = new TreeMap<>(Position.ORDER);
+
+    private final Set<Position> unalignedPositions = new HashSet<>();
+
+    /** {@code checkpoints} is that array of {@code keylane checkpoints --json}, from the job's start. */
     public CheckpointOffsets(JsonNode checkpoints) {
+        alignedOffsets.put(new Position(0, 0), Map.of());
         for (JsonNode checkpoint : checkpoints) {
-            Map<Integer, Long> offsets = new HashMap<>();
-            for (JsonNode position : checkpoint.path("source_offsets")) {
-                if (position.path("source").asText().equals("payments")) {
-                    offsets.put(position.path("partition").asInt(), position.path("offset").asLong());
-                }
-            }
             if (checkpoint.path("outcome").asText().equals("COMPLETED")) {
-                offsetsByCheckpoint.put(checkpoint.path("identifier").asText(), offsets);
+                addCheckpoint(checkpoint);
             }
         }
     }
 
-    /** Returns null if {@code checkpoint} has not completed. */
+    /** Returns equal bounds for an aligned checkpoint, and null if no shard can have completed {@code checkpoint}. */
     @Nullable Bounds findBounds(String checkpoint, int partition) {
-        Map<Integer, Long> offsets = offsetsByCheckpoint.get(checkpoint);
-        return offsets == null ? null : new Bounds(offsets.getOrDefault(partition, 0L), offsets.getOrDefault(partition, 0L));
+        Position position = Position.parseIdentifier(checkpoint);
+        long min = Objects.requireNonNull(alignedOffsets.floorEntry(position)).getValue().getOrDefault(partition, 0L);
+        if (alignedOffsets.containsKey(position)) {
+            return new Bounds(min, min);
+        } else if (!unalignedPositions.contains(highestOffsets.floorKey(position))) {
+            return null;
+        }
+        var covering = Objects.requireNonNullElse(highestOffsets.ceilingEntry(position), highestOffsets.lastEntry());
+        return new Bounds(min, covering.getValue().getOrDefault(partition, 0L));
+    }
+
+    private void addCheckpoint(JsonNode checkpoint) {
+        Map<Integer, Long> offsets = new HashMap<>();
+        for (JsonNode offset : checkpoint.path("source_offsets")) {
+            if (offset.path("source").asText().equals("payments")) {
+                offsets.put(offset.path("partition").asInt(), offset.path("offset").asLong());
+            }
+        }
+        Position position = Position.parseIdentifier(checkpoint.path("identifier").asText());
+        highestOffsets.put(position, offsets);
+        if (checkpoint.path("is_unaligned").asBoolean()) {
+            unalignedPositions.add(position);
+        } else {
+            alignedOffsets.put(position, offsets);
+        }
     }
 }

@@ -21,10 +21,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 class ProfileCheckTest {
     private static final int EVENT_COUNT = 4;
 
-    /** Checkpoint 1-5 covers the first two of the card's four events. */
+    /** Checkpoint 1-5 covers the first two of the card's four events, and the unaligned 1-7 has read the third. */
     @ParameterizedTest
     @CsvSource({"1-5, 2, 0, ''", "1-5, 2, 1, differs from the model", "1-5, 0, 0, lacks the earlier offset 0", "1-5, 1, 0, lacks the earlier offset 1",
-        "1-5, 3, 0, includes the later offset 2", "1-5, 4, 0, includes the later offset 3", "1-5, 5, 0, differs from the model", "1-6, 2, 0, no completed checkpoint"})
+        "1-5, 3, 0, includes the later offset 2", "1-5, 4, 0, includes the later offset 3", "1-5, 5, 0, differs from the model", "1-6, 2, 0, no completed checkpoint", "1-7, 1, 0, lacks the earlier", "1-7, 2, 0, ''", "1-8, 3, 0, ''", "1-8, 4, 0, includes the later"})
     void acceptsOnlyStateOfNamedCheckpoint(String checkpoint, int sequence, long balanceError, String expectedDefect) throws IOException {
         Workload workload = Workload.loadFile(Path.of("workloads/standard.properties"), Map.of("cards", "100", "merchants", "10", "preload_hot_card_purchases", "4"));
         EventGenerator generator = new EventGenerator(workload);
@@ -39,7 +39,9 @@ class ProfileCheckTest {
         var answer = new ProfileAnswer(state.cardId(), checkpoint, sequence, (int) state.digest(), state.balance() + balanceError, 0);
         var checkpoints = new CheckpointOffsets(new JsonMapper().readTree("""
                 [{"identifier": "1-5", "outcome": "COMPLETED", "source_offsets": [{"source": "payments", "partition": 0, "offset": 2}]},
-                 {"identifier": "1-6", "outcome": "DECLINED"}]"""));
+                 {"identifier": "1-6", "outcome": "DECLINED"},
+                 {"identifier": "1-7", "outcome": "COMPLETED", "is_unaligned": true,
+                  "source_offsets": [{"source": "payments", "partition": 0, "offset": 3}]}]"""));
         List<String> defects = new ArrayList<>();
 
         var check = new ProfileCheck(workload.job(), 0, List.of(answer), checkpoints, defects::add);

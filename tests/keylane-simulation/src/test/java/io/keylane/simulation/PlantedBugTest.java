@@ -86,6 +86,18 @@ class PlantedBugTest {
     }
 
     @Test
+    void detectsLookupOfExpiredEntries(@TempDir Path outputDirectory) throws Exception {
+        Mutation mutation = new Mutation("coordinator.leader.LookupSubscribers", "eventTime.getExpiryWatermark(operator, shard, keyGroupWatermarks)", "Long.MIN_VALUE");
+        MutantRuns.assertViolation("runLookupSeed", List.of(mutation), "P2: A lookup of .*", outputDirectory);
+    }
+
+    @Test
+    void detectsLookupThatIgnoresItsFloor(@TempDir Path outputDirectory) throws Exception {
+        Mutation mutation = new Mutation("storage.lookup.LookupTask", "query.floor()", "CheckpointId.INITIAL");
+        MutantRuns.assertViolation("runLookupSeed", List.of(mutation), "P2: A lookup with minimum.*", outputDirectory);
+    }
+
+    @Test
     void detectsFlushThatLeavesEntryCacheOutdated(@TempDir Path outputDirectory) throws Exception {
         Mutation mutation = new Mutation("store.lsm.Flusher", "CachedLookups.updateCells(", "List.of(");
         MutantRuns.assertViolation("runStoreSeed", List.of(mutation), "P1: .*", outputDirectory);

@@ -1,5 +1,8 @@
 package io.keylane.simulation;
 
+import io.keylane.simulation.cluster.LookupReader;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import static io.keylane.engine.model.Choices.chooseOne;
 
 import io.keylane.engine.worker.WorkerSettings;
@@ -68,12 +71,27 @@ public final class RandomRun {
         return runCluster(seed, seed % 8 == 1, seed % 8 == 2, seed % 8 == 3, true);
     }
 
+    /** Looks up keys throughout the run. Lookups may fail during the faults, but not afterwards. */
+    public static void runLookupSeed(long seed) {
+        AtomicReference<LookupReader> reader = new AtomicReference<>();
+        TestCluster recovered = runCluster(seed, seed % 5 == 1, seed % 5 == 2, seed % 5 == 3, seed % 2 == 1, cluster -> {
+            reader.set(new LookupReader(cluster));
+            reader.get().startRandomLookups();
+        });
+        recovered.waitUntil(() -> !reader.get().runLookup().isCompletedExceptionally(), "a lookup succeeds");
+    }
+
     private static TestCluster runCluster(long seed, boolean usesProductionStore, boolean losesLog) {
         return runCluster(seed, usesProductionStore, losesLog, false, false);
     }
 
     private static TestCluster runCluster(
             long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks, boolean isElastic) {
+return runCluster(seed, usesProductionStore, losesLog, stallsDisks, isElastic, cluster -> {});
+}
+
+    private static TestCluster runCluster(
+            long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks, boolean isElastic, Consumer<TestCluster> clientStarter) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
@@ -106,6 +124,7 @@ public final class RandomRun {
         LOG.info("seed={} faults={} {}", seed, faults, cluster.getConfiguration());
 
         cluster.startHosts();
+        clientStarter.accept(cluster);
         if (random.nextInt(4) != 0) {
             cluster.waitUntil(() -> cluster.getChecker().getCompleted().epoch() > 0, "the job runs");
         }

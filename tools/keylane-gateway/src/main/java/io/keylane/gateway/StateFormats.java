@@ -40,11 +40,10 @@ final class StateFormats {
     }
 
     private Supplier<StateFormat> bindFormat(StateCatalog catalog, int stateId) {
-        if (stateId >= catalog.schemas().size()
-                || catalog.schemas().get(stateId).isRemoved()) {
+        if (catalog.schemas().get(stateId).isRemoved()) {
             return () -> {
                 throw new RequestException(
-                        Code.UNAVAILABLE, "An upgrade of the job has added or removed a state during the lookup");
+                        Code.UNAVAILABLE, "An upgrade of the job has removed a state during the lookup");
             };
         }
         try {

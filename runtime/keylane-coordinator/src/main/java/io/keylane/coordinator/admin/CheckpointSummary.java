@@ -12,6 +12,7 @@ import java.util.List;
  *     which precedes all visible output of the checkpoint; otherwise the time of the outcome
  * @param sourceOffsets the next offset of each partition; empty unless the outcome is COMPLETED
  * @param declineReason empty unless the outcome is DECLINED
+ * @param isUnaligned whether the state may lack records before {@code sourceOffsets}, which wait in the exchange log
  */
 public record CheckpointSummary(
         String identifier,
@@ -22,7 +23,8 @@ public record CheckpointSummary(
         long triggerEpochMillis,
         long completionEpochMillis,
         List<SourceOffset> sourceOffsets,
-        String declineReason) {
+        String declineReason,
+        boolean isUnaligned) {
 
     /** An epoch that was committed only as the ancestor of a later checkpoint, within its timeout, is not listed. */
     public enum Outcome {

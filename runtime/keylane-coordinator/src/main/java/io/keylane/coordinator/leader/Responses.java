@@ -25,7 +25,8 @@ final class Responses {
                         .map(offset -> new CheckpointSummary.SourceOffset(
                                 offset.source(), offset.partition(), offset.offset()))
                         .toList(),
-                checkpoint.declineReason());
+                checkpoint.declineReason(),
+checkpoint.isUnaligned());
     }
 
     static Incident describeIncident(StoredIncident incident) {

@@ -79,6 +79,7 @@ public final class CheckpointHistory {
                         .toList(),
                 "",
                 partialCount,
-                isPartial);
+                isPartial,
+!completion.workerEpochs().isEmpty());
     }
 }

@@ -20,7 +20,8 @@ public record StoredCheckpoint(
         List<SourceOffset> sourceOffsets,
         String declineReason,
         long partialCount,
-        boolean isPartial) {
+        boolean isPartial,
+        boolean isUnaligned) {
     HistoryPosition getPosition() {
         return new HistoryPosition(new CheckpointId(attempt, epoch), isPartial ? partialCount : 0);
     }
@@ -37,7 +38,8 @@ public record StoredCheckpoint(
                 offsets,
                 declineReason,
                 partialCount,
-                isPartial);
+                isPartial,
+isUnaligned);
     }
 
     /** The ordinals are stored. */

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 public record WindowProgram(
         Windows windows, int latenessMillis, boolean keepsRecords, boolean reduces, boolean hasConsumer) {
-    static final String OPERATOR = "window";
+    public static final String OPERATOR = "window";
     static final String LATE_TAG = "late";
 
     private static final SideOutput<Records> LATE_RECORDS = new SideOutput<>(LATE_TAG);

@@ -171,8 +171,7 @@ public final class LookupClient implements MessageHandler {
             repeatedKeyCount.incrementAndGet();
         }
         CheckpointId oldestCommit = follower.getOldestView().getCommit(key.shard);
-        CheckpointId floor =
-                oldestCommit.isAfter(pending.lookup.minCheckpoint()) ? oldestCommit : pending.lookup.minCheckpoint();
+        CheckpointId floor = oldestCommit.isAfter(pending.floor) ? oldestCommit : pending.floor;
         var query = new KeyQuery(queryId, key.shard, floor, key.key, pending.lookup.selection());
         key.nextReplicaIndex = batcher.addQuery(follower.getLatestView(), query, key.nextReplicaIndex) + 1;
         return queryId;

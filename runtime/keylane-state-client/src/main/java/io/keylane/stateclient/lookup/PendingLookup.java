@@ -1,5 +1,6 @@
 package io.keylane.stateclient.lookup;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
 import io.keylane.protocol.runtime.EventLoop;
@@ -32,6 +33,7 @@ final class PendingLookup {
 
     final long number;
     final Lookup lookup;
+    final CheckpointId floor;
     final long startNanos;
     final List<PendingKey> keys = new ArrayList<>();
     final CompletableFuture<List<KeyState>> future = new CompletableFuture<>();
@@ -45,6 +47,9 @@ final class PendingLookup {
         this.number = number;
         this.lookup = lookup;
         this.startNanos = startNanos;
+        // The catalog of an earlier attempt may lack a selected state.
+        var attemptStart = new CheckpointId(lookup.view().getVersion().attempt(), 0);
+        this.floor = attemptStart.isAfter(lookup.minCheckpoint()) ? attemptStart : lookup.minCheckpoint();
         int shardCount = lookup.view().getLayout().placement().getShardCount();
         for (byte[] key : lookup.keys()) {
             keys.add(new PendingKey(key, KeyGroups.getKeyGroup(key, shardCount)));

@@ -142,6 +142,14 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         return job;
     }
 
+    public JobModel.ShardState getExpectedState(int shard, CheckpointId checkpoint) {
+        JobModel.ShardState expected = expectedStates.get(new ShardCheckpoint(shard, checkpoint));
+        if (expected == null) {
+            throw new PromiseViolation(P2, "shard=%d has not completed checkpoint=%s", shard, checkpoint);
+        }
+        return expected;
+    }
+
     public boolean hasJobId(int jobId) {
         return job != null && job.jobId() == jobId;
     }

@@ -1,0 +1,84 @@
+package io.keylane.simulation;
+
+import java.util.stream.LongStream;
+import io.keylane.engine.model.Seeds;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.simulation.cluster.Host;
+import io.keylane.simulation.cluster.LookupReader;
+import io.keylane.stateclient.lookup.KeyState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class LookupScenarioTest extends Scenario {
+    private static final int SEED_COUNT = 40;
+
+    private final LookupReader reader = new LookupReader(cluster);
+
+    @Test
+    void returnsModelStateOrErrorUnderRandomFaults() {
+        Seeds.runSeeds(SEED_COUNT, RandomRun::runLookupSeed);
+    }
+
+    @Test
+    void servesLastCheckpointWithoutWorkersAndCoordinators() {
+        startJob();
+        cluster.getWorkers().forEach(Host::kill);
+        cluster.getCoordinators().forEach(Host::kill);
+        cluster.getStorageNodes().get(0).losePower();
+        cluster.getSimulation().runFor(Duration.ofMinutes(1));
+
+        assertThat(reader.runLookup().join()).map(KeyState::getCheckpoint).containsOnly(cluster.getChecker().getCompleted());
+    }
+
+    @Test
+    void hedgesAroundPausedReplica() {
+        startJob();
+        reader.runLookup().join();
+        cluster.getStorageNodes().get(0).setPaused(true);
+        long startNanos = cluster.getSimulation().getNanos();
+
+        reader.runLookup().join();
+        assertThat(Duration.ofNanos(cluster.getSimulation().getNanos() - startNanos)).isLessThan(Duration.ofMillis(25));
+    }
+
+    @Test
+    void hidesSlowReadsOfRemoteLatencyProfile() {
+        startJob();
+        cluster.getWorkers().forEach(Host::kill);
+        cluster.getStorageNodes().forEach(host -> host.setLatency("remote"));
+
+        long[] latencyMicros = LongStream.range(0, 3000).map(index -> {
+            long startNanos = cluster.getSimulation().getNanos();
+            reader.runLookup().join();
+            return (cluster.getSimulation().getNanos() - startNanos) / 1000;
+        }).sorted().toArray();
+        assertThat(latencyMicros[2970]).as("p99 in simulated microseconds").isLessThan(25_000);
+    }
+
+    @Test
+    void stopsReadingReplicaThatIsCutOffFromCluster() {
+        startJob();
+        List<String> others = cluster.getHosts().stream().map(Host::getName).filter(name -> !name.equals("storage-0")).toList();
+        cluster.getNetwork().partition(List.of("storage-0"), others);
+        runUntilNextCheckpoint();
+        CheckpointId missed = cluster.getChecker().getCompleted();
+        runWithInput(LookupReader.MAX_STALENESS.plusMillis(100));
+
+        assertThat(reader.runLookup().join()).map(KeyState::getCheckpoint).noneMatch(missed::isAfter);
+    }
+
+    @Test
+    void failsWhileItCannotConfirmCheckpointsOfRunningJob() {
+        startJob();
+        cluster.getNetwork().partition(List.of(LookupReader.NODE_NAME), cluster.getCoordinators().stream().map(Host::getName).toList());
+        runWithInput(Duration.ofSeconds(1));
+        assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("no leading coordinator has confirmed");
+
+        cluster.getNetwork().healPartitions();
+        runWithInput(Duration.ofSeconds(2));
+        assertThat(reader.runLookup()).isCompleted();
+    }
+}
