@@ -15,8 +15,13 @@ public final class CheckpointOffsets {
     /** The state has the effects of all records below {@code min}, and of none from {@code max} on. */
     record Bounds(long min, long max) {}
 
-    private record Position(int attempt, long epoch) {
-        static final Comparator<Position> ORDER = Comparator.comparingInt(Position::attempt).thenComparingLong(Position::epoch);
+    record Position(int attempt, long epoch) {
+        static final Comparator<Position> ORDER =
+                Comparator.comparingInt(Position::attempt).thenComparingLong(Position::epoch);
+
+        boolean isAfter(Position other) {
+            return ORDER.compare(this, other) > 0;
+        }
 
         /** A partial checkpoint, such as 1-57.3, has the position of its slowest worker. */
         static Position parseIdentifier(String identifier) {
@@ -43,9 +48,12 @@ public final class CheckpointOffsets {
     }
 
     /** Returns equal bounds for an aligned checkpoint, and null if no shard can have completed {@code checkpoint}. */
-    @Nullable Bounds findBounds(String checkpoint, int partition) {
+    @Nullable
+    Bounds findBounds(String checkpoint, int partition) {
         Position position = Position.parseIdentifier(checkpoint);
-        long min = Objects.requireNonNull(alignedOffsets.floorEntry(position)).getValue().getOrDefault(partition, 0L);
+        long min = Objects.requireNonNull(alignedOffsets.floorEntry(position))
+                .getValue()
+                .getOrDefault(partition, 0L);
         if (alignedOffsets.containsKey(position)) {
             return new Bounds(min, min);
         } else if (!unalignedPositions.contains(highestOffsets.floorKey(position))) {
@@ -59,10 +67,12 @@ public final class CheckpointOffsets {
         Map<Integer, Long> offsets = new HashMap<>();
         for (JsonNode offset : checkpoint.path("source_offsets")) {
             if (offset.path("source").asText().equals("payments")) {
-                offsets.put(offset.path("partition").asInt(), offset.path("offset").asLong());
+                offsets.put(
+                        offset.path("partition").asInt(), offset.path("offset").asLong());
             }
         }
-        Position position = Position.parseIdentifier(checkpoint.path("identifier").asText());
+        Position position =
+                Position.parseIdentifier(checkpoint.path("identifier").asText());
         highestOffsets.put(position, offsets);
         if (checkpoint.path("is_unaligned").asBoolean()) {
             unalignedPositions.add(position);

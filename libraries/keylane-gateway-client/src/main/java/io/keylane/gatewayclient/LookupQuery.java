@@ -40,6 +40,19 @@ public final class LookupQuery {
         return withField("min_checkpoint", earlier.checkpoint()).withField("job_instance_id", earlier.jobInstanceId());
     }
 
+    /** Like {@link #withMinCheckpoint}, with one earlier result per key. No key then waits for the checkpoint of another. */
+    public LookupQuery withMinCheckpoints(List<KeyValues> earlier) {
+        List<String> instanceIds =
+                earlier.stream().map(KeyValues::jobInstanceId).distinct().toList();
+        if (instanceIds.size() != 1) {
+            throw new IllegalArgumentException("earlier must have one jobInstanceId, but has " + instanceIds);
+        }
+        return withField(
+                        "min_checkpoint",
+                        earlier.stream().map(KeyValues::checkpoint).toList())
+                .withField("job_instance_id", instanceIds.get(0));
+    }
+
     Map<String, Object> getFields() {
         return fields;
     }

@@ -1,6 +1,8 @@
 package io.keylane.simulation;
 
-import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.keylane.engine.model.Seeds;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.simulation.cluster.Host;
@@ -8,9 +10,8 @@ import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.stateclient.lookup.KeyState;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class LookupScenarioTest extends Scenario {
     private static final int SEED_COUNT = 40;
@@ -30,7 +31,9 @@ class LookupScenarioTest extends Scenario {
         cluster.getStorageNodes().get(0).losePower();
         cluster.getSimulation().runFor(Duration.ofMinutes(1));
 
-        assertThat(reader.runLookup().join()).map(KeyState::getCheckpoint).containsOnly(cluster.getChecker().getCompleted());
+        assertThat(reader.runLookup().join())
+                .map(KeyState::getCheckpoint)
+                .containsOnly(cluster.getChecker().getCompleted());
     }
 
     @Test
@@ -41,7 +44,8 @@ class LookupScenarioTest extends Scenario {
         long startNanos = cluster.getSimulation().getNanos();
 
         reader.runLookup().join();
-        assertThat(Duration.ofNanos(cluster.getSimulation().getNanos() - startNanos)).isLessThan(Duration.ofMillis(25));
+        assertThat(Duration.ofNanos(cluster.getSimulation().getNanos() - startNanos))
+                .isLessThan(Duration.ofMillis(25));
     }
 
     @Test
@@ -50,18 +54,24 @@ class LookupScenarioTest extends Scenario {
         cluster.getWorkers().forEach(Host::kill);
         cluster.getStorageNodes().forEach(host -> host.setLatency("remote"));
 
-        long[] latencyMicros = LongStream.range(0, 3000).map(index -> {
-            long startNanos = cluster.getSimulation().getNanos();
-            reader.runLookup().join();
-            return (cluster.getSimulation().getNanos() - startNanos) / 1000;
-        }).sorted().toArray();
+        long[] latencyMicros = LongStream.range(0, 3000)
+                .map(index -> {
+                    long startNanos = cluster.getSimulation().getNanos();
+                    reader.runLookup().join();
+                    return (cluster.getSimulation().getNanos() - startNanos) / 1000;
+                })
+                .sorted()
+                .toArray();
         assertThat(latencyMicros[2970]).as("p99 in simulated microseconds").isLessThan(25_000);
     }
 
     @Test
     void stopsReadingReplicaThatIsCutOffFromCluster() {
         startJob();
-        List<String> others = cluster.getHosts().stream().map(Host::getName).filter(name -> !name.equals("storage-0")).toList();
+        List<String> others = cluster.getHosts().stream()
+                .map(Host::getName)
+                .filter(name -> !name.equals("storage-0"))
+                .toList();
         cluster.getNetwork().partition(List.of("storage-0"), others);
         runUntilNextCheckpoint();
         CheckpointId missed = cluster.getChecker().getCompleted();
@@ -73,7 +83,10 @@ class LookupScenarioTest extends Scenario {
     @Test
     void failsWhileItCannotConfirmCheckpointsOfRunningJob() {
         startJob();
-        cluster.getNetwork().partition(List.of(LookupReader.NODE_NAME), cluster.getCoordinators().stream().map(Host::getName).toList());
+        cluster.getNetwork()
+                .partition(
+                        List.of(LookupReader.NODE_NAME),
+                        cluster.getCoordinators().stream().map(Host::getName).toList());
         runWithInput(Duration.ofSeconds(1));
         assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("no leading coordinator has confirmed");
 

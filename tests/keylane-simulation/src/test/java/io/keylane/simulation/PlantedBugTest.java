@@ -87,7 +87,10 @@ class PlantedBugTest {
 
     @Test
     void detectsLookupOfExpiredEntries(@TempDir Path outputDirectory) throws Exception {
-        Mutation mutation = new Mutation("coordinator.leader.LookupSubscribers", "eventTime.getExpiryWatermark(operator, shard, keyGroupWatermarks)", "Long.MIN_VALUE");
+        Mutation mutation = new Mutation(
+                "coordinator.leader.LookupSubscribers",
+                "eventTime.getExpiryWatermark(operator, shard, keyGroupWatermarks)",
+                "Long.MIN_VALUE");
         MutantRuns.assertViolation("runLookupSeed", List.of(mutation), "P2: A lookup of .*", outputDirectory);
     }
 

@@ -1,13 +1,11 @@
 package io.keylane.simulation;
 
-import io.keylane.simulation.cluster.LookupReader;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import static io.keylane.engine.model.Choices.chooseOne;
 
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
+import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.StoreConfiguration;
 import io.keylane.simulation.cluster.TestCluster;
@@ -19,6 +17,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,10 +74,11 @@ public final class RandomRun {
     /** Looks up keys throughout the run. Lookups may fail during the faults, but not afterwards. */
     public static void runLookupSeed(long seed) {
         AtomicReference<LookupReader> reader = new AtomicReference<>();
-        TestCluster recovered = runCluster(seed, seed % 5 == 1, seed % 5 == 2, seed % 5 == 3, seed % 2 == 1, cluster -> {
-            reader.set(new LookupReader(cluster));
-            reader.get().startRandomLookups();
-        });
+        TestCluster recovered =
+                runCluster(seed, seed % 5 == 1, seed % 5 == 2, seed % 5 == 3, seed % 2 == 1, cluster -> {
+                    reader.set(new LookupReader(cluster));
+                    reader.get().startRandomLookups();
+                });
         recovered.waitUntil(() -> !reader.get().runLookup().isCompletedExceptionally(), "a lookup succeeds");
     }
 
@@ -87,11 +88,16 @@ public final class RandomRun {
 
     private static TestCluster runCluster(
             long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks, boolean isElastic) {
-return runCluster(seed, usesProductionStore, losesLog, stallsDisks, isElastic, cluster -> {});
-}
+        return runCluster(seed, usesProductionStore, losesLog, stallsDisks, isElastic, cluster -> {});
+    }
 
     private static TestCluster runCluster(
-            long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks, boolean isElastic, Consumer<TestCluster> clientStarter) {
+            long seed,
+            boolean usesProductionStore,
+            boolean losesLog,
+            boolean stallsDisks,
+            boolean isElastic,
+            Consumer<TestCluster> clientStarter) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));

@@ -187,7 +187,8 @@ final class ChaosRun {
                 exports.size(),
                 recorder.getSampler().getFailedExportCount(),
                 exports.stream().mapToLong(StateCheck.Result::entryCount).sum(),
-recorder.getLookups().getAnswerCount(), recorder.getLookups().getFailedLookupCount(),
+                recorder.getLookups().getAnswerCount(),
+                recorder.getLookups().getFailedLookupCount(),
                 processMonitor.getPeakMebibytes(),
                 violationCounts,
                 violations.getExamples());

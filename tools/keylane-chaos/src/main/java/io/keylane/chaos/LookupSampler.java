@@ -57,17 +57,23 @@ final class LookupSampler {
     /** Returns when the gateway is ready. It ends with {@code commands}. */
     static GatewayClient startGateway(CommandRunner commands) throws IOException {
         CommandRunner.Execution gateway = commands.startCommand("gateway", commands.getDirectoryOption());
-        if (!Polling.waitUntil(START_TIMEOUT, () -> DetachedProcess.readLastLine(gateway.outputFile()).endsWith("}"))) {
+        if (!Polling.waitUntil(START_TIMEOUT, () -> DetachedProcess.readLastLine(gateway.outputFile())
+                .endsWith("}"))) {
             throw new StartupException("The gateway did not start: " + gateway.readError());
         }
         JsonNode line = AdminJson.MAPPER.readTree(gateway.outputFile().toFile());
-        return new GatewayClient(URI.create(line.path("url").asText()), Files.readString(Path.of(line.path("token_file").asText())));
+        return new GatewayClient(
+                URI.create(line.path("url").asText()),
+                Files.readString(Path.of(line.path("token_file").asText())));
     }
 
     /** Returns false if the state is unavailable, as it may be during a fault. Half of the lookups pass a checkpoint back. */
     boolean sampleCards(GatewayClient client) throws InterruptedException {
-        List<String> cardIds = Stream.concat(Stream.of(Identifiers.HOT_CARD_ID),
-                random.longs(CARDS_PER_LOOKUP - 1, 0, workload.getPreloadEventCount() + workload.eventCount()).mapToObj(generator::getCardId)).toList();
+        List<String> cardIds = Stream.concat(
+                        Stream.of(Identifiers.HOT_CARD_ID),
+                        random.longs(CARDS_PER_LOOKUP - 1, 0, workload.getPreloadEventCount() + workload.eventCount())
+                                .mapToObj(generator::getCardId))
+                .toList();
         LookupQuery query = LookupQuery.forKeys("card", cardIds).withStates("profile");
         KeyValues minimum = random.nextBoolean() ? previousResult : null;
         List<KeyValues> results;
@@ -75,16 +81,26 @@ final class LookupSampler {
             results = client.lookUpKeys(minimum == null ? query : query.withMinCheckpoint(minimum));
         } catch (IOException failure) {
             failedLookupCount++;
-            if (failure instanceof GatewayException refusal && !refusal.getCode().equals("unavailable")) {
+            if (failure instanceof GatewayException refusal
+                    && !refusal.getCode().equals("unavailable")) {
                 violations.addViolation(Promise.P5, String.valueOf(refusal.getMessage()));
             }
             return false;
         }
         for (int index = 0; index < cardIds.size(); index++) {
             KeyValues result = results.get(index);
-            answers.add(ProfileAnswer.fromValues(cardIds.get(index).intern(), result.checkpoint().intern(), result.values(), Clocks.getEpochMicros()));
-            if (minimum != null && CheckpointId.parseIdentifier(minimum.checkpoint()).isAfter(CheckpointId.parseIdentifier(result.checkpoint()))) {
-                violations.addViolation(Promise.P2, "a lookup with min_checkpoint=%s returned checkpoint %s".formatted(minimum.checkpoint(), result.checkpoint()));
+            answers.add(ProfileAnswer.fromValues(
+                    cardIds.get(index).intern(),
+                    result.checkpoint().intern(),
+                    result.values(),
+                    Clocks.getEpochMicros()));
+            if (minimum != null
+                    && CheckpointId.parseIdentifier(minimum.checkpoint())
+                            .isAfter(CheckpointId.parseIdentifier(result.checkpoint()))) {
+                violations.addViolation(
+                        Promise.P2,
+                        "a lookup with min_checkpoint=%s returned checkpoint %s"
+                                .formatted(minimum.checkpoint(), result.checkpoint()));
             }
         }
         previousResult = results.get(random.nextInt(results.size()));
@@ -92,8 +108,13 @@ final class LookupSampler {
     }
 
     /** Compares all answers with the model. The sampling must have ended. */
-    void checkAnswers(Topics topics, List<CheckpointSummary> completed) throws ExecutionException, InterruptedException {
-        ProfileCheck.checkAnswers(topics, workload, answers, new CheckpointOffsets(AdminJson.MAPPER.valueToTree(completed)),
+    void checkAnswers(Topics topics, List<CheckpointSummary> completed)
+            throws ExecutionException, InterruptedException {
+        ProfileCheck.checkAnswers(
+                topics,
+                workload,
+                answers,
+                new CheckpointOffsets(AdminJson.MAPPER.valueToTree(completed)),
                 defect -> violations.addViolation(Promise.P2, "the lookup " + defect));
     }
 

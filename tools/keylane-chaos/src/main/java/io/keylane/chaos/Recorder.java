@@ -1,7 +1,5 @@
 package io.keylane.chaos;
 
-import io.keylane.gatewayclient.GatewayClient;
-import java.io.IOException;
 import fraudchecker.kafka.PartitionScanner;
 import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.Topics;
@@ -26,6 +24,8 @@ import io.keylane.chaos.cluster.CommandRunner;
 import io.keylane.chaos.cluster.EventLog;
 import io.keylane.chaos.cluster.RepeatingTask;
 import io.keylane.chaos.fault.FaultInjector;
+import io.keylane.gatewayclient.GatewayClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,9 +107,9 @@ final class Recorder {
         }));
         if (checksState) {
             exportTask = new RepeatingTask("state-sampler", EXPORT_PAUSE, sampler::sampleState);
-GatewayClient started = LookupSampler.startGateway(commands);
-gateway = started;
-tasks.add(new RepeatingTask("lookup-sampler", LOOKUP_PAUSE, () -> lookups.sampleCards(started)));
+            GatewayClient started = LookupSampler.startGateway(commands);
+            gateway = started;
+            tasks.add(new RepeatingTask("lookup-sampler", LOOKUP_PAUSE, () -> lookups.sampleCards(started)));
         }
     }
 
@@ -177,8 +177,8 @@ tasks.add(new RepeatingTask("lookup-sampler", LOOKUP_PAUSE, () -> lookups.sample
     }
 
     LookupSampler getLookups() {
-return lookups;
-}
+        return lookups;
+    }
 
     StateSampler getSampler() {
         return sampler;

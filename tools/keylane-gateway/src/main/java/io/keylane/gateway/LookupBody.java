@@ -14,6 +14,7 @@ import io.keylane.stateclient.lookup.LookupClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,12 +41,13 @@ final class LookupBody {
 
     int pageSize = DEFAULT_PAGE_SIZE;
     byte[] pageStart = {};
-    CheckpointId minCheckpoint = CheckpointId.INITIAL;
 
     @Nullable
     String jobInstanceId;
 
     private boolean hasKeys;
+    private CheckpointId commonMinCheckpoint = CheckpointId.INITIAL;
+    private @Nullable List<CheckpointId> keyMinCheckpoints;
 
     private LookupBody() {}
 
@@ -79,14 +81,21 @@ final class LookupBody {
         return body;
     }
 
+    List<CheckpointId> getMinCheckpoints() {
+        return keyMinCheckpoints != null ? keyMinCheckpoints : Collections.nCopies(keys.size(), commonMinCheckpoint);
+    }
+
     private void checkFields() {
         requireCondition(!operator.isEmpty(), "operator is required");
         requireCondition(hasKeys, "keys is required");
         requireCondition(
+                getMinCheckpoints().size() == keys.size(), "An array in min_checkpoint must have one element per key");
+        requireCondition(
                 pageStart.length == 0 || (keys.size() == 1 && states != null && states.size() == 1),
                 "cursor requires exactly one key and one state");
         requireCondition(
-                jobInstanceId != null || minCheckpoint.equals(CheckpointId.INITIAL),
+                jobInstanceId != null
+                        || (commonMinCheckpoint.equals(CheckpointId.INITIAL) && keyMinCheckpoints == null),
                 "min_checkpoint requires the job_instance_id of the same response, because a restored job has other checkpoints");
     }
 
@@ -96,8 +105,7 @@ final class LookupBody {
             case "keys" -> parseKeys(parser, text);
             case "states" -> states = parseStates(parser);
             case "job_instance_id" -> jobInstanceId = parseString(name, parser);
-            case "min_checkpoint" ->
-                minCheckpoint = convertString(name, parser, CheckpointId::parseIdentifier, "a checkpoint such as 1-57");
+            case "min_checkpoint" -> parseMinCheckpoints(parser);
             case "cursor" ->
                 pageStart =
                         convertString(name, parser, Base64.getUrlDecoder()::decode, "the next_cursor of a response");
@@ -131,6 +139,21 @@ final class LookupBody {
             keys.add(new KeyText(
                     text.substring(start, (int) parser.currentLocation().getCharOffset()), string));
         }
+    }
+
+    private void parseMinCheckpoints(JsonParser parser) throws IOException {
+        if (!parser.isExpectedStartArrayToken()) {
+            commonMinCheckpoint = parseCheckpoint(parser);
+            return;
+        }
+        keyMinCheckpoints = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            keyMinCheckpoints.add(parseCheckpoint(parser));
+        }
+    }
+
+    private static CheckpointId parseCheckpoint(JsonParser parser) throws IOException {
+        return convertString("min_checkpoint", parser, CheckpointId::parseIdentifier, "a checkpoint such as 1-57");
     }
 
     private static Set<String> parseStates(JsonParser parser) throws IOException {

@@ -157,6 +157,8 @@ class GatewayHttpTest {
             {'operator':'card','keys':['a'],'states':['holds'],'cursor':'?'} | 400 | next_cursor
             {'operator':'card','keys':['a'],'min_checkpoint':'57'} | 400 | such as 1-57
             {'operator':'card','keys':['a'],'min_checkpoint':'1-57'} | 400 | requires the job_instance_id
+            {'operator':'card','keys':['a','b'],'min_checkpoint':['1-57'],'job_instance_id':'first'} | 400 | one element per key
+            {'operator':'card','keys':['a','b'],'min_checkpoint':['1-57','1-58'],'job_instance_id':'first'} | 503 | keys[1] was not read
             {'operator':'cards','keys':['4111']} | 404 | [card, terminal]
             {'operator':'card','keys':['4111'],'states':['']} | 404 | [profile, holds]
             {'operator':'card','keys':['a'],'min_checkpoint':'1-5','job_instance_id':'other'} | 409 | job_replaced

@@ -36,10 +36,17 @@ final class GatewayConnections {
         this.url = url;
         this.authorization = "Bearer " + token;
         for (int index = 0; index < CONNECTION_COUNT; index++) {
-            loop.createBootstrap().handler(SocketLoop.createInitializer(channel -> {
-                idleConnections.push(new Connection(channel));
-                channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), idleConnections.element());
-            })).connect(url.getHost(), url.getPort()).syncUninterruptibly();
+            loop.createBootstrap()
+                    .handler(SocketLoop.createInitializer(channel -> {
+                        idleConnections.push(new Connection(channel));
+                        channel.pipeline()
+                                .addLast(
+                                        new HttpClientCodec(),
+                                        new HttpObjectAggregator(MAX_RESPONSE_BYTES),
+                                        idleConnections.element());
+                    }))
+                    .connect(url.getHost(), url.getPort())
+                    .syncUninterruptibly();
         }
     }
 
@@ -54,8 +61,12 @@ final class GatewayConnections {
             Connection connection = idleConnections.pop();
             Exchange exchange = waitingExchanges.remove();
             connection.responseHandler = exchange.responseHandler;
-            var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/lookup", Unpooled.wrappedBuffer(exchange.body));
-            request.headers().set(HttpHeaderNames.HOST, url.getAuthority()).set(HttpHeaderNames.AUTHORIZATION, authorization).setInt(HttpHeaderNames.CONTENT_LENGTH, exchange.body.length);
+            var request = new DefaultFullHttpRequest(
+                    HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/lookup", Unpooled.wrappedBuffer(exchange.body));
+            request.headers()
+                    .set(HttpHeaderNames.HOST, url.getAuthority())
+                    .set(HttpHeaderNames.AUTHORIZATION, authorization)
+                    .setInt(HttpHeaderNames.CONTENT_LENGTH, exchange.body.length);
             connection.channel.writeAndFlush(request);
         }
     }

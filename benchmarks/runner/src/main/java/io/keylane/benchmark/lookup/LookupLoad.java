@@ -61,7 +61,8 @@ public final class LookupLoad {
     /** By the epoch microseconds of each sample. */
     private final TreeMap<Long, Duration> gatewayCpuTimes = new TreeMap<>();
 
-    private LookupLoad(Path clusterDirectory, Topics topics, long gatewayPid) throws ExecutionException, InterruptedException {
+    private LookupLoad(Path clusterDirectory, Topics topics, long gatewayPid)
+            throws ExecutionException, InterruptedException {
         this.topics = topics;
         this.cluster = new LocalCluster(Installation.getCurrent(), clusterDirectory).createClient(null);
         this.gateway = ProcessHandle.of(gatewayPid).orElseThrow();
@@ -76,19 +77,25 @@ public final class LookupLoad {
     public static void main(String[] arguments) throws Exception {
         var load = new LookupLoad(Path.of(arguments[0]), new Topics(arguments[1], ""), Long.parseLong(arguments[2]));
         JsonNode line = AdminJson.MAPPER.readTree(arguments[3]);
-        long answerCount = load.sendLookups(URI.create(line.path("url").asText()), ClusterCredentials.readToken(Path.of(line.path("token_file").asText())));
+        long answerCount = load.sendLookups(
+                URI.create(line.path("url").asText()),
+                ClusterCredentials.readToken(Path.of(line.path("token_file").asText())));
         String defect = load.verifyAnswers(answerCount);
-        System.out.println(AdminJson.MAPPER.valueToTree(new Report(load.figures, defect)).toString());
+        System.out.println(
+                AdminJson.MAPPER.valueToTree(new Report(load.figures, defect)).toString());
     }
 
     private long sendLookups(URI url, String token) throws IOException {
         CompletableFuture<Boolean> completion = new CompletableFuture<>();
         try (var answers = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(answerFile)));
                 var loop = new SocketLoop("lookups", completion::completeExceptionally)) {
-            var sender = new LookupSender(loop, new GatewayConnections(loop, url, token), manifest, answers, completion);
+            var sender =
+                    new LookupSender(loop, new GatewayConnections(loop, url, token), manifest, answers, completion);
             loop.execute(sender::sendDueRequests);
             while (!completion.isDone()) {
-                gatewayCpuTimes.put(Clocks.getEpochMicros(), gateway.info().totalCpuDuration().orElseThrow());
+                gatewayCpuTimes.put(
+                        Clocks.getEpochMicros(),
+                        gateway.info().totalCpuDuration().orElseThrow());
                 pollCheckpoints();
                 Polling.sleepFor(POLL_INTERVAL);
             }
@@ -100,21 +107,34 @@ public final class LookupLoad {
     }
 
     private void pollCheckpoints() {
-        String after = checkpoints.isEmpty() ? "0-0" : checkpoints.get(checkpoints.size() - 1).identifier();
-        checkpoints.addAll(cluster.getCheckpoints(MAX_CHECKPOINTS_PER_POLL, after).checkpoints());
+        String after = checkpoints.isEmpty()
+                ? "0-0"
+                : checkpoints.get(checkpoints.size() - 1).identifier();
+        checkpoints.addAll(
+                cluster.getCheckpoints(MAX_CHECKPOINTS_PER_POLL, after).checkpoints());
     }
 
     private void addFigures(LookupSender sender) {
         long phaseMicros = manifest.getScheduledEpochMicros(manifest.endIndex()) - manifest.startEpochMicros();
-        double keysPerSecond = 1e6 * LookupSender.KEYS_PER_REQUEST * sender.latencies.getTotalCount() / (0.8 * phaseMicros);
+        double keysPerSecond =
+                1e6 * LookupSender.KEYS_PER_REQUEST * sender.latencies.getTotalCount() / (0.8 * phaseMicros);
         figures.put(Metric.LOOKUP_KEYS_PER_SECOND, keysPerSecond);
         figures.put(Metric.LOOKUP_P50_MS, sender.latencies.getValueAtPercentile(50) / 1000.0);
         figures.put(Metric.LOOKUP_P99_MS, sender.latencies.getValueAtPercentile(99) / 1000.0);
         figures.put(Metric.LOOKUP_ERRORS, (double) sender.errorCount);
-        var steadyTimes = gatewayCpuTimes.subMap(manifest.startEpochMicros() + phaseMicros / 10, true, manifest.startEpochMicros() + phaseMicros * 9 / 10, true);
+        var steadyTimes = gatewayCpuTimes.subMap(
+                manifest.startEpochMicros() + phaseMicros / 10,
+                true,
+                manifest.startEpochMicros() + phaseMicros * 9 / 10,
+                true);
         if (steadyTimes.size() > 1) {
-            Duration cpuTime = steadyTimes.lastEntry().getValue().minus(steadyTimes.firstEntry().getValue());
-            figures.put(Metric.GATEWAY_CORES, cpuTime.toNanos() / 1000.0 / (steadyTimes.lastKey() - steadyTimes.firstKey()));
+            Duration cpuTime = steadyTimes
+                    .lastEntry()
+                    .getValue()
+                    .minus(steadyTimes.firstEntry().getValue());
+            figures.put(
+                    Metric.GATEWAY_CORES,
+                    cpuTime.toNanos() / 1000.0 / (steadyTimes.lastKey() - steadyTimes.firstKey()));
         }
     }
 
@@ -127,21 +147,26 @@ public final class LookupLoad {
         }
         AtomicReference<String> firstDefect = new AtomicReference<>(answers.isEmpty() ? "no lookup succeeded" : "");
         Histogram ages = new SynchronizedHistogram(3);
-        ProfileCheck.checkAnswers(topics, manifest.workload(), answers, new CheckpointOffsets(AdminJson.MAPPER.valueToTree(checkpoints)), new ProfileCheck.Listener() {
-            @Override
-            public void reportDefect(String description) {
-                firstDefect.updateAndGet(earlier -> earlier.isEmpty() ? description : earlier);
-            }
+        ProfileCheck.checkAnswers(
+                topics,
+                manifest.workload(),
+                answers,
+                new CheckpointOffsets(AdminJson.MAPPER.valueToTree(checkpoints)),
+                new ProfileCheck.Listener() {
+                    @Override
+                    public void reportDefect(String description) {
+                        firstDefect.updateAndGet(earlier -> earlier.isEmpty() ? description : earlier);
+                    }
 
-            @Override
-            public void reportNextEvent(ProfileAnswer answer, String nextEventId) {
-                long eventIndex = Long.parseLong(nextEventId.substring(Identifiers.EVENT_ID_PREFIX.length()));
-                long ageMicros = manifest.computeLatencyMicros(eventIndex, answer.responseEpochMicros());
-                if (ageMicros > 0) {
-                    ages.recordValue(ageMicros);
-                }
-            }
-        });
+                    @Override
+                    public void reportNextEvent(ProfileAnswer answer, String nextEventId) {
+                        long eventIndex = Long.parseLong(nextEventId.substring(Identifiers.EVENT_ID_PREFIX.length()));
+                        long ageMicros = manifest.computeLatencyMicros(eventIndex, answer.responseEpochMicros());
+                        if (ageMicros > 0) {
+                            ages.recordValue(ageMicros);
+                        }
+                    }
+                });
         figures.put(Metric.LOOKUP_AGE_P99_MS, ages.getValueAtPercentile(99) / 1000.0);
         return Objects.requireNonNull(firstDefect.get());
     }

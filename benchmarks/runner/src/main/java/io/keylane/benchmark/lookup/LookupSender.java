@@ -1,5 +1,7 @@
 package io.keylane.benchmark.lookup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import fraudchecker.lookup.ProfileAnswer;
 import fraudchecker.produce.Manifest;
@@ -17,7 +19,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Looks up one card per two events of the measured phase, on a fixed schedule from which latency counts. The cards have the
@@ -46,7 +47,12 @@ final class LookupSender {
     private long nextEventIndex;
     private int openRequestCount;
 
-    LookupSender(EventLoop loop, GatewayConnections connections, Manifest manifest, DataOutput answers, CompletableFuture<Boolean> completion) {
+    LookupSender(
+            EventLoop loop,
+            GatewayConnections connections,
+            Manifest manifest,
+            DataOutput answers,
+            CompletableFuture<Boolean> completion) {
         this.loop = loop;
         this.connections = connections;
         this.manifest = manifest;
@@ -59,9 +65,12 @@ final class LookupSender {
 
     void sendDueRequests() {
         long nowMicros = Clocks.getEpochMicros();
-        for (; nextEventIndex < manifest.endIndex() && manifest.getScheduledEpochMicros(nextEventIndex) <= nowMicros; nextEventIndex += EVENTS_PER_REQUEST) {
+        for (;
+                nextEventIndex < manifest.endIndex() && manifest.getScheduledEpochMicros(nextEventIndex) <= nowMicros;
+                nextEventIndex += EVENTS_PER_REQUEST) {
             // The rate rises during the first 10% of the phase, which no figure includes, while both sides compile.
-            if (random.nextLong(manifest.endIndex() - manifest.startIndex()) < 10 * (nextEventIndex - manifest.startIndex())) {
+            if (random.nextLong(manifest.endIndex() - manifest.startIndex())
+                    < 10 * (nextEventIndex - manifest.startIndex())) {
                 sendRequest(nextEventIndex);
             }
         }
@@ -72,10 +81,14 @@ final class LookupSender {
     }
 
     private void sendRequest(long eventIndex) {
-        List<String> cardIds = random.longs(KEYS_PER_REQUEST, manifest.startIndex(), manifest.endIndex()).mapToObj(generator::getCardId).toList();
+        List<String> cardIds = random.longs(KEYS_PER_REQUEST, manifest.startIndex(), manifest.endIndex())
+                .mapToObj(generator::getCardId)
+                .toList();
         openRequestCount++;
         try {
-            connections.postLookup(AdminJson.MAPPER.writeValueAsBytes(Map.of("operator", "card", "keys", cardIds, "states", List.of("profile"))),
+            connections.postLookup(
+                    AdminJson.MAPPER.writeValueAsBytes(
+                            Map.of("operator", "card", "keys", cardIds, "states", List.of("profile"))),
                     response -> handleResponse(eventIndex, cardIds, response));
         } catch (IOException exception) {
             completion.completeExceptionally(exception);
@@ -101,7 +114,12 @@ final class LookupSender {
             JsonNode results = AdminJson.MAPPER.readTree(body).path("results");
             for (int index = 0; index < cardIds.size(); index++, answerCount++) {
                 JsonNode result = results.path(index);
-                ProfileAnswer.fromValues(cardIds.get(index), result.path("checkpoint").asText(), result.path("values"), nowMicros).writeAnswer(answers);
+                ProfileAnswer.fromValues(
+                                cardIds.get(index),
+                                result.path("checkpoint").asText(),
+                                result.path("values"),
+                                nowMicros)
+                        .writeAnswer(answers);
             }
         } catch (IOException exception) {
             completion.completeExceptionally(exception);

@@ -1,7 +1,6 @@
 package io.keylane.benchmark.process;
 
 import io.keylane.admin.Polling;
-import java.time.Duration;
 import io.keylane.launcher.process.DetachedProcess;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
@@ -10,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** A process whose output goes to {@code logFile}. */
@@ -41,7 +41,9 @@ public record ChildProcess(Process process, Path logFile) {
 
     /** Waits until a server has printed a JSON object, and returns that line. */
     public String waitForReportLine() {
-        Polling.waitUntil(Duration.ofMinutes(2), () -> !process.isAlive() || !findReportLine().isEmpty());
+        Polling.waitUntil(
+                Duration.ofMinutes(2),
+                () -> !process.isAlive() || !findReportLine().isEmpty());
         if (findReportLine().isEmpty()) {
             throw createFailure();
         }

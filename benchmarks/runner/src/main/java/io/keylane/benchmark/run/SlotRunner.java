@@ -1,8 +1,8 @@
 package io.keylane.benchmark.run;
 
-import io.keylane.benchmark.lookup.LookupLoad;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.watch.WatchReport;
+import io.keylane.benchmark.lookup.LookupLoad;
 import io.keylane.benchmark.process.ChildProcess;
 import io.keylane.benchmark.process.ProcessGroup;
 import io.keylane.benchmark.report.Metric;
@@ -113,7 +113,9 @@ public final class SlotRunner {
             var keylane =
                     new KeylaneSystem(plan.distribution(), benchmarkCase.getJobName(), keylaneOptions, deployment);
             prepareKeylane(plan, checker, keylane);
-            ChildProcess lookups = benchmarkCase.sendsLookups() ? keylane.startLookups(slot.clientCores(), checker.getBootstrapServers()) : null;
+            ChildProcess lookups = benchmarkCase.sendsLookups()
+                    ? keylane.startLookups(slot.clientCores(), checker.getBootstrapServers())
+                    : null;
             watch = new MeasuredPhase(plan, checker, keylane, figures).measurePhase(keylane::injectFault);
             if (lookups != null) {
                 LookupLoad.Report report = lookups.waitForReport(LookupLoad.Report.class);

@@ -116,9 +116,9 @@ public final class Case {
     }
 
     Case sendLookups() {
-sendsLookups = true;
-return this;
-}
+        sendsLookups = true;
+        return this;
+    }
 
     /** Preloads without this case's arguments, and measures in new processes. */
     Case restartAfterPreload() {
@@ -178,8 +178,8 @@ return this;
     }
 
     public boolean sendsLookups() {
-return sendsLookups;
-}
+        return sendsLookups;
+    }
 
     public boolean restartsAfterPreload() {
         return restartsAfterPreload;

@@ -132,7 +132,10 @@ public final class Catalog {
     private void addLookupCases() {
         for (String latency : List.of("none", "remote")) {
             String name = "lookups/" + latency;
-            addLookupLoad(name, latency).sendLookups().setTarget("50,000 keys/s, lookup p99 <= %d ms, age p99 <= 250 ms".formatted(latency.equals("none") ? 5 : 25));
+            addLookupLoad(name, latency)
+                    .sendLookups()
+                    .setTarget("50,000 keys/s, lookup p99 <= %d ms, age p99 <= 250 ms"
+                            .formatted(latency.equals("none") ? 5 : 25));
             addLookupLoad(name + "-baseline", latency);
             addRatio(name, name + "-baseline", Metric.P99_MS, "< 1.1");
         }

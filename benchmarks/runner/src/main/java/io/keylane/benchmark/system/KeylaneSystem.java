@@ -1,12 +1,12 @@
 package io.keylane.benchmark.system;
 
-import io.keylane.benchmark.lookup.LookupLoad;
-import io.keylane.benchmark.process.CoreSet;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.benchmark.job.DependentReadsJob;
 import io.keylane.benchmark.job.WideReadsJob;
+import io.keylane.benchmark.lookup.LookupLoad;
 import io.keylane.benchmark.process.ChildProcess;
+import io.keylane.benchmark.process.CoreSet;
 import io.keylane.benchmark.process.MemoryCgroup;
 import io.keylane.benchmark.scenario.Case;
 import io.keylane.launcher.local.LocalCluster;
@@ -68,15 +68,39 @@ public final class KeylaneSystem implements MeasuredSystem {
 
     /** Starts a gateway on the system's cores, and on {@code clientCores} the {@link LookupLoad} of the next measured phase. */
     public ChildProcess startLookups(CoreSet clientCores, String bootstrapServers) {
-        ChildProcess gateway = deployment.processes().startProcess("gateway", deployment.cores(),
-                List.of(distribution.resolve("bin/keylane").toString(), "gateway", "--dir=" + deployment.directory()));
+        ChildProcess gateway = deployment
+                .processes()
+                .startProcess(
+                        "gateway",
+                        deployment.cores(),
+                        List.of(
+                                distribution.resolve("bin/keylane").toString(),
+                                "gateway",
+                                "--dir=" + deployment.directory()));
         String readyLine = gateway.waitForReportLine();
         // Only the verification needs the large heap.
-        return deployment.processes().startProcess("lookups", clientCores, List.of(
-                Path.of(System.getProperty("java.home"), "bin/java").toString(), "-XX:+UseSerialGC", "-Xms1g", "-Xmx8g", "-Xmn512m", "-XX:MaxTenuringThreshold=1",
-                "-Dkeylane.home=" + distribution, "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
-                "-cp", System.getProperty("java.class.path"), LookupLoad.class.getName(),
-                deployment.directory().toString(), bootstrapServers, Long.toString(gateway.process().pid()), readyLine));
+        return deployment
+                .processes()
+                .startProcess(
+                        "lookups",
+                        clientCores,
+                        List.of(
+                                Path.of(System.getProperty("java.home"), "bin/java")
+                                        .toString(),
+                                "-XX:+UseSerialGC",
+                                "-Xms1g",
+                                "-Xmx8g",
+                                "-Xmn512m",
+                                "-XX:MaxTenuringThreshold=1",
+                                "-Dkeylane.home=" + distribution,
+                                "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
+                                "-cp",
+                                System.getProperty("java.class.path"),
+                                LookupLoad.class.getName(),
+                                deployment.directory().toString(),
+                                bootstrapServers,
+                                Long.toString(gateway.process().pid()),
+                                readyLine));
     }
 
     /** Takes a last checkpoint and ends all nodes. */

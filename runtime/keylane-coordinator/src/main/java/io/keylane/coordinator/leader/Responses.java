@@ -26,7 +26,7 @@ final class Responses {
                                 offset.source(), offset.partition(), offset.offset()))
                         .toList(),
                 checkpoint.declineReason(),
-checkpoint.isUnaligned());
+                checkpoint.isUnaligned());
     }
 
     static Incident describeIncident(StoredIncident incident) {

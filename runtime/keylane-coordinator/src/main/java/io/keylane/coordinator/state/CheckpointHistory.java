@@ -80,6 +80,6 @@ public final class CheckpointHistory {
                 "",
                 partialCount,
                 isPartial,
-!completion.workerEpochs().isEmpty());
+                !completion.workerEpochs().isEmpty());
     }
 }

@@ -39,7 +39,7 @@ public record StoredCheckpoint(
                 declineReason,
                 partialCount,
                 isPartial,
-isUnaligned);
+                isUnaligned);
     }
 
     /** The ordinals are stored. */

@@ -184,7 +184,16 @@ class DiagnosisTest {
 
     private static CheckpointSummary createCheckpoint(long durationMillis) {
         return new CheckpointSummary(
-                "1-9", 1, 9, CheckpointSummary.Outcome.COMPLETED, durationMillis, 0, durationMillis, List.of(), "", false);
+                "1-9",
+                1,
+                9,
+                CheckpointSummary.Outcome.COMPLETED,
+                durationMillis,
+                0,
+                durationMillis,
+                List.of(),
+                "",
+                false);
     }
 
     @Test

@@ -8,6 +8,6 @@ import java.util.List;
  * A read of several keys.
  *
  * @param view the view whose catalog has defined the bytes of {@code keys} and the ids of {@code selection}
- * @param minCheckpoint no key is read at an earlier checkpoint
+ * @param minCheckpoints for each key, the earliest checkpoint at which it may be read
  */
-public record Lookup(JobView view, List<byte[]> keys, StateSelection selection, CheckpointId minCheckpoint) {}
+public record Lookup(JobView view, List<byte[]> keys, StateSelection selection, List<CheckpointId> minCheckpoints) {}

@@ -171,7 +171,7 @@ public final class LookupClient implements MessageHandler {
             repeatedKeyCount.incrementAndGet();
         }
         CheckpointId oldestCommit = follower.getOldestView().getCommit(key.shard);
-        CheckpointId floor = oldestCommit.isAfter(pending.floor) ? oldestCommit : pending.floor;
+        CheckpointId floor = oldestCommit.isAfter(key.floor) ? oldestCommit : key.floor;
         var query = new KeyQuery(queryId, key.shard, floor, key.key, pending.lookup.selection());
         key.nextReplicaIndex = batcher.addQuery(follower.getLatestView(), query, key.nextReplicaIndex) + 1;
         return queryId;
@@ -256,7 +256,7 @@ public final class LookupClient implements MessageHandler {
                         pending,
                         Reason.UNAVAILABLE,
                         "keys[%d] was not read within %d ms: %s"
-                                .formatted(index, timeout.toMillis(), describeDelay(pending, key)));
+                                .formatted(index, timeout.toMillis(), describeDelay(key)));
             } else if (key.state == null && key.earlyResult == null && admitRepetition(pending, key, nowNanos)) {
                 hedgePolicy.recordRepetition(sendQuery(pending, index), nowNanos);
             }
@@ -277,13 +277,12 @@ public final class LookupClient implements MessageHandler {
                 : hedgeBudget.admitRetry(nowNanos);
     }
 
-    private String describeDelay(PendingLookup pending, PendingKey key) {
+    private String describeDelay(PendingKey key) {
         CheckpointId commit = follower.getLatestView().getCommit(key.shard);
         if (key.earlyResult != null) {
             return "no leading coordinator has confirmed checkpoint %s".formatted(key.earlyResult.checkpoint());
-        } else if (pending.lookup.minCheckpoint().isAfter(commit)) {
-            return "its shard is at checkpoint %s, before the requested %s"
-                    .formatted(commit, pending.lookup.minCheckpoint());
+        } else if (key.floor.isAfter(commit)) {
+            return "its shard is at checkpoint %s, before the requested %s".formatted(commit, key.floor);
         }
         return "no replica of shard %d is reachable and current".formatted(key.shard);
     }

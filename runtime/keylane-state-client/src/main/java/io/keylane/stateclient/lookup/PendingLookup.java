@@ -14,6 +14,7 @@ final class PendingLookup {
     static final class PendingKey {
         final byte[] key;
         final int shard;
+        final CheckpointId floor;
         int nextReplicaIndex;
         int transmissionCount;
         int responseCount;
@@ -25,7 +26,8 @@ final class PendingLookup {
         @Nullable
         KeyState state;
 
-        PendingKey(byte[] key, int shard) {
+        PendingKey(byte[] key, int shard, CheckpointId floor) {
+            this.floor = floor;
             this.key = key;
             this.shard = shard;
         }
@@ -33,7 +35,6 @@ final class PendingLookup {
 
     final long number;
     final Lookup lookup;
-    final CheckpointId floor;
     final long startNanos;
     final List<PendingKey> keys = new ArrayList<>();
     final CompletableFuture<List<KeyState>> future = new CompletableFuture<>();
@@ -49,10 +50,14 @@ final class PendingLookup {
         this.startNanos = startNanos;
         // The catalog of an earlier attempt may lack a selected state.
         var attemptStart = new CheckpointId(lookup.view().getVersion().attempt(), 0);
-        this.floor = attemptStart.isAfter(lookup.minCheckpoint()) ? attemptStart : lookup.minCheckpoint();
         int shardCount = lookup.view().getLayout().placement().getShardCount();
-        for (byte[] key : lookup.keys()) {
-            keys.add(new PendingKey(key, KeyGroups.getKeyGroup(key, shardCount)));
+        for (int index = 0; index < lookup.keys().size(); index++) {
+            byte[] key = lookup.keys().get(index);
+            CheckpointId minimum = lookup.minCheckpoints().get(index);
+            keys.add(new PendingKey(
+                    key,
+                    KeyGroups.getKeyGroup(key, shardCount),
+                    minimum.isAfter(attemptStart) ? minimum : attemptStart));
         }
     }
 }

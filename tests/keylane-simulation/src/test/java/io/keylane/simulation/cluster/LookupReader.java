@@ -1,5 +1,8 @@
 package io.keylane.simulation.cluster;
 
+import static io.keylane.engine.model.PromiseViolation.Promise.P2;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.keylane.engine.model.Program;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.PromiseViolation;
@@ -15,6 +18,7 @@ import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.stateclient.lookup.LookupException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -24,8 +28,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static io.keylane.engine.model.PromiseViolation.Promise.P2;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Looks up the first job's keys as a gateway does, and compares each result with the model at its checkpoint. */
 public final class LookupReader {
@@ -33,7 +35,8 @@ public final class LookupReader {
     public static final Duration TIMEOUT = Duration.ofMillis(500);
     public static final Duration MAX_STALENESS = Duration.ofSeconds(1);
 
-    private static final List<String> KEYS = IntStream.range(0, 6).mapToObj(Program::formatKey).toList();
+    private static final List<String> KEYS =
+            IntStream.range(0, 6).mapToObj(Program::formatKey).toList();
     private static final long MAX_PAUSE_NANOS = Duration.ofMillis(40).toNanos();
 
     private final TestCluster cluster;
@@ -46,7 +49,8 @@ public final class LookupReader {
         this.cluster = cluster;
         this.node = cluster.getSimulation().startNode(NODE_NAME);
         this.random = node.createRandom();
-        this.client = LookupClient.startClient(node, TestCluster.COORDINATOR_ENDPOINTS, ProgramJob.NAME, TIMEOUT, MAX_STALENESS);
+        this.client = LookupClient.startClient(
+                node, TestCluster.COORDINATOR_ENDPOINTS, ProgramJob.NAME, TIMEOUT, MAX_STALENESS);
     }
 
     /** Starts overlapping lookups until the run ends. Half of them pass a checkpoint back. */
@@ -78,22 +82,36 @@ public final class LookupReader {
     private CompletableFuture<List<KeyState>> lookUpKeys(JobView view, boolean passesCheckpoint) {
         List<StateSchema> schemas = view.getLayout().catalog().schemas();
         Function<Set<StateSchema.Kind>, int[]> selectIds = kinds -> IntStream.range(0, schemas.size())
-                .filter(id -> kinds.contains(schemas.get(id).kind()) && !schemas.get(id).operator().equals(WindowProgram.OPERATOR))
+                .filter(id -> kinds.contains(schemas.get(id).kind())
+                        && !schemas.get(id).operator().equals(WindowProgram.OPERATOR))
                 .toArray();
-        var selection = new StateSelection(selectIds.apply(Set.of(StateSchema.Kind.VALUE)),
-                selectIds.apply(Set.of(StateSchema.Kind.MAP, StateSchema.Kind.LIST)), random.nextBoolean() ? 2 : 1000, new byte[0]);
-        CheckpointId minimum = passesCheckpoint && previousState != null && previousState.view().getVersion().hasSameJob(view.getVersion())
-                ? previousState.getCheckpoint() : CheckpointId.INITIAL;
-        return client.readKeys(new Lookup(view, KEYS.stream().map(key -> key.getBytes(UTF_8)).toList(), selection, minimum)).thenApply(states -> {
-            IntStream.range(0, KEYS.size()).forEach(index -> checkState(KEYS.get(index), states.get(index), minimum));
-            previousState = states.get(random.nextInt(states.size()));
-            return states;
-        });
+        var selection = new StateSelection(
+                selectIds.apply(Set.of(StateSchema.Kind.VALUE)),
+                selectIds.apply(Set.of(StateSchema.Kind.MAP, StateSchema.Kind.LIST)),
+                random.nextBoolean() ? 2 : 1000,
+                new byte[0]);
+        CheckpointId minimum = passesCheckpoint
+                        && previousState != null
+                        && previousState.view().getVersion().hasSameJob(view.getVersion())
+                ? previousState.getCheckpoint()
+                : CheckpointId.INITIAL;
+        return client.readKeys(new Lookup(
+                        view,
+                        KEYS.stream().map(key -> key.getBytes(UTF_8)).toList(),
+                        selection,
+                        Collections.nCopies(KEYS.size(), minimum)))
+                .thenApply(states -> {
+                    IntStream.range(0, KEYS.size())
+                            .forEach(index -> checkState(KEYS.get(index), states.get(index), minimum));
+                    previousState = states.get(random.nextInt(states.size()));
+                    return states;
+                });
     }
 
     private void checkState(String key, KeyState state, CheckpointId minimum) {
         if (minimum.isAfter(state.getCheckpoint())) {
-            throw new PromiseViolation(P2, "A lookup with minimum=%s returned checkpoint=%s", minimum, state.getCheckpoint());
+            throw new PromiseViolation(
+                    P2, "A lookup with minimum=%s returned checkpoint=%s", minimum, state.getCheckpoint());
         }
         if (!cluster.getChecker().hasJobId(state.view().getVersion().jobId())) {
             // The model forgets a job that a restore has replaced.
@@ -101,7 +119,8 @@ public final class LookupReader {
         }
         int[] valueIds = state.selection().valueStateIds();
         for (int index = 0; index < valueIds.length; index++) {
-            var elements = Stream.ofNullable(state.findValue(index)).map(value -> new KeyState.Element(new byte[0], value));
+            var elements =
+                    Stream.ofNullable(state.findValue(index)).map(value -> new KeyState.Element(new byte[0], value));
             checkPage(key, state, valueIds[index], new KeyState.ElementPage(elements.toList(), null));
         }
         int[] collectionIds = state.selection().collectionStateIds();
@@ -113,18 +132,32 @@ public final class LookupReader {
     private void checkPage(String key, KeyState state, int stateId, KeyState.ElementPage page) {
         StateSchema schema = state.view().getLayout().catalog().schemas().get(stateId);
         boolean isMap = schema.kind() == StateSchema.Kind.MAP;
-        List<String> expected = cluster.getChecker().getExpectedState(state.shard(), state.getCheckpoint()).entries().stream()
-                .filter(entry -> entry.key().equals(key) && entry.state().equals(schema.state()) && entry.operator().equals(schema.operator()))
-                .sorted(Comparator.comparing(StoredEntry::suffix))
-                .map(entry -> (isMap ? entry.suffix() : "") + "=" + entry.value())
-                .limit(page.nextPageStart() == null ? Long.MAX_VALUE : page.elements().size())
-                .toList();
+        List<String> expected =
+                cluster.getChecker().getExpectedState(state.shard(), state.getCheckpoint()).entries().stream()
+                        .filter(entry -> entry.key().equals(key)
+                                && entry.state().equals(schema.state())
+                                && entry.operator().equals(schema.operator()))
+                        .sorted(Comparator.comparing(StoredEntry::suffix))
+                        .map(entry -> (isMap ? entry.suffix() : "") + "=" + entry.value())
+                        .limit(
+                                page.nextPageStart() == null
+                                        ? Long.MAX_VALUE
+                                        : page.elements().size())
+                        .toList();
         List<String> actual = page.elements().stream()
-                .map(element -> (isMap ? new String(element.mapKey(), UTF_8) : "") + "=" + new String(element.value(), UTF_8))
+                .map(element ->
+                        (isMap ? new String(element.mapKey(), UTF_8) : "") + "=" + new String(element.value(), UTF_8))
                 .toList();
         if (!actual.equals(expected)) {
-            throw new PromiseViolation(P2, "A lookup of key='%s' in %s/%s at checkpoint=%s returned %s, expected %s",
-                    key, schema.operator(), schema.state(), state.getCheckpoint(), actual, expected);
+            throw new PromiseViolation(
+                    P2,
+                    "A lookup of key='%s' in %s/%s at checkpoint=%s returned %s, expected %s",
+                    key,
+                    schema.operator(),
+                    schema.state(),
+                    state.getCheckpoint(),
+                    actual,
+                    expected);
         }
     }
 }

@@ -319,7 +319,9 @@ public final class TestCluster {
                 ? Role.STORAGE
                 : senderName.startsWith("coordinator")
                         ? Role.COORDINATOR
-                        : senderName.contains("worker") ? Role.WORKER : senderName.equals(LookupReader.NODE_NAME) ? Role.READER : Role.ADMIN;
+                        : senderName.contains("worker")
+                                ? Role.WORKER
+                                : senderName.equals(LookupReader.NODE_NAME) ? Role.READER : Role.ADMIN;
         if (!Role.getSenders(message).contains(role)) {
             throw new AssertionError("Role.RULES forbids the %s from '%s' to '%s'"
                     .formatted(message.getClass().getSimpleName(), senderName, receiverName));

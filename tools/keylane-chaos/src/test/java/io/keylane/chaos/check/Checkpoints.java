@@ -20,6 +20,7 @@ final class Checkpoints {
                 completionEpochMillis - 10,
                 completionEpochMillis,
                 List.of(new SourceOffset("payments", 0, offset)),
-                "", false);
+                "",
+                false);
     }
 }

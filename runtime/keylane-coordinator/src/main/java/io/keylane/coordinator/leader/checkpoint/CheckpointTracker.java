@@ -385,6 +385,7 @@ public final class CheckpointTracker {
                 List.of(),
                 reason,
                 job.hasAttemptCompletedCheckpoint() ? job.recoveryPoint().partialCount() : 0,
-                false, false);
+                false,
+                false);
     }
 }
