@@ -1,0 +1,51 @@
+# Online lookups
+
+## Problem
+
+An authorization service could not read a card's features. `state get` needs the admin role, pins a checkpoint on all nodes and scans the
+shard's timers, which took 2 to 6 s per key. The job's own reads cannot serve either: they are fenced by attempt, their floor counts as a commit
+notice, and they may see a part of a segment, which only the task's cache hides.
+
+## Decisions
+
+The rejected options were not built.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| One checkpoint per key | Optimistic reads: compare the shard's position, and a flag of the applier, before and after. The job pays two volatile writes per segment. | Reading on the apply loop, where a device read delays commits. A snapshot per lookup, which only that loop may open. The position alone: the store publishes it after a normal segment, but before the run of a large one. |
+| Expiry and formats | The leader sends subscribers a notice of each commit, before any directive. A result counts only with the notice of its own checkpoint. | Storage's watermark, which is the confirmed one and may be a day behind. Polling, which leaves no watermark for the last checkpoint when all coordinators die. Watermarks in segments, which change the log's format. |
+| A client's checkpoint | Only a condition, and only with `job_instance_id` | A commit notice, with which a reader could commit a staged segment. The checkpoint alone: a restored job has higher attempts but older state. |
+| Lagging replicas | The floor is the commit that was current `gateway.max-staleness` ago. | The latest commit, which every replica lacks for a moment after each checkpoint. |
+| Quota exceeded | Status 429 at once | The next replica, which lacks the shard's filters and would take that memory from the job |
+| Limits on states | Per token, in the gateway. Its certificate may send only lookups. | In the certificate: storage nodes have no catalog. |
+| Upgrades | An error only for a state with a field that the gateway's classes lack | Omitting that field; refusing all states, as an export does |
+
+The price of notices: a gateway that reaches the storage nodes but no coordinator of a running job answers 503, and none can start without a leader.
+
+## What testing found
+
+- 4 of the first 100 simulation seeds failed. A replica answered from a checkpoint before the attempt whose catalog had defined the lookup,
+  so a state id did not exist there. The floor now includes that attempt.
+- I expected most elastic checkpoints to be aligned. In a chaos run, 2,372 of 2,386 were not, so their offsets only bound a card's state.
+  The check of real processes therefore also orders each card's answers by checkpoint; only the simulation compares them exactly.
+  For the same reason, `min_checkpoint` takes one checkpoint per key.
+
+## Cost
+
+50,000 profiles per second in requests of 10, from 1,000 cards in memory and without workers. All processes shared four cores of an
+overloaded machine, so these are single runs of 10 s, and their latencies mean nothing.
+
+| CPU microseconds per key | `none` | `remote` |
+|---|---|---|
+| Gateway, HTTP and JSON | 7.0 | 6.0 |
+| Gateway, main loop | 4.2 | 2.4 |
+| Storage, lookup threads | 4.2 | 3.3 |
+| Storage, main loops, with all their other work | 7.2 | 6.7 |
+
+That is about half a core for the gateway, and a fifth of a core per storage node. Writing JSON had 116 of the gateway's 357 Java samples.
+In the simulation, requests of 6 keys under `remote` take 10.2 ms at the median and 23.9 ms at the p99, with one latency draw per key and the job's hedge policy.
+So the target of 25 ms for 10 keys is marginal. The lever is the hedge delay, now 1.2 times the 90th percentile.
+
+## Open
+
+The gateway drops expired entries, so a collection with many that storage has not yet reclaimed starts with empty pages. Storage could skip them if a query carried a watermark.
