@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
@@ -166,11 +165,10 @@ final class KafkaStreamWriter implements StreamWriter {
         }
     }
 
-    /** Returns a {@link ConnectorException} if a restart would fail in the same way. */
+    /** Returns a {@link ConnectorException} if Kafka refuses a stored record itself. Any other failure only ends the attempt. */
     private static RuntimeException classifyFailure(KafkaException exception) {
         for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
-            if (cause instanceof AuthorizationException
-                    || cause instanceof RecordTooLargeException
+            if (cause instanceof RecordTooLargeException
                     || cause instanceof RecordBatchTooLargeException
                     || cause instanceof InvalidRecordException) {
                 return new ConnectorException(

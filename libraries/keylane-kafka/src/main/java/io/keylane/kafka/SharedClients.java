@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 
 /** What all sources and sinks with equal properties share in one process. Each task builds its own job graph. Thread-safe. */
@@ -50,8 +51,8 @@ final class SharedClients {
     /**
      * Runs blocking requests under one deadline. {@code purpose} completes the sentence "Cannot ...".
      *
-     * @throws ConnectorUnavailableException if Kafka does not answer in time
-     * @throws ConnectorException if Kafka refuses a request
+     * @throws ConnectorUnavailableException if Kafka does not answer in time, or a permission is missing
+     * @throws ConnectorException if Kafka refuses a request for another reason
      */
     <T> T runRequests(String purpose, Function<RetryLoop, T> requests) {
         String operation = "%s on Kafka at %s".formatted(purpose, properties.bootstrapServers());
@@ -66,7 +67,10 @@ final class SharedClients {
             }
             String reason =
                     (cause instanceof ClassNotFoundException ? "the class path lacks " : "") + cause.getMessage();
-            throw new ConnectorException("Cannot %s: %s".formatted(operation, reason), exception);
+            String message = "Cannot %s: %s".formatted(operation, reason);
+            throw cause instanceof AuthorizationException
+                    ? new ConnectorUnavailableException(message, exception)
+                    : new ConnectorException(message, exception);
         }
     }
 }

@@ -27,6 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import io.keylane.api.connector.ConnectorUnavailableException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job with SASL and only the documented permissions. */
@@ -58,7 +61,7 @@ class PermissionsTest {
             grantOperations(broker, ResourceType.TRANSACTIONAL_ID, "keylane-", AclOperation.WRITE);
             KafkaCluster cluster = createCluster(broker, "correct");
             assertThatThrownBy(KafkaSource.builder(cluster, "forbidden").build()::discoverPartitions)
-                    .isExactlyInstanceOf(ConnectorException.class)
+                    .isExactlyInstanceOf(ConnectorUnavailableException.class)
                     .hasMessageContaining("authorization failed");
 
             KafkaSink<String> sink = TestOutput.openSink(cluster, "job-output");
@@ -75,6 +78,7 @@ class PermissionsTest {
             }
             assertFinishedStreamNeedsNoFormerTopic(broker, cluster);
             assertOnlyAdditionNeedsBoundaries(broker, cluster);
+            assertDenialsAreTransient(broker, sink);
         }
     }
 
@@ -118,6 +122,35 @@ class PermissionsTest {
                 }
                 assertThat(monitor.describeOutage()).contains(unused.getProxy().getAddress(), "Authentication failed");
             }
+        }
+    }
+
+    /** A {@link ConnectorException} would stop the job, or end a starting worker. */
+    private static void assertDenialsAreTransient(TestBroker broker, KafkaSink<String> sink) throws InterruptedException {
+        List<AclBinding> denials = new ArrayList<>();
+        denials.add(createBinding(ResourceType.TRANSACTIONAL_ID, "keylane-", AclOperation.WRITE, AclPermissionType.DENY));
+        for (String topic : List.of("job-output", "job-progress")) {
+            for (var operation : List.of(AclOperation.WRITE, AclOperation.READ, AclOperation.DESCRIBE_CONFIGS)) {
+                denials.add(createBinding(ResourceType.TOPIC, topic, operation, AclPermissionType.DENY));
+            }
+        }
+        for (AclBinding denial : denials) {
+            setBinding(broker, denial, true);
+            assertThatThrownBy(() -> runAttempt(sink), "denial=%s", denial)
+                    .isInstanceOfAny(AuthorizationException.class, ConnectorUnavailableException.class);
+            setBinding(broker, denial, false);
+            runAttempt(sink);
+        }
+    }
+
+    private static void runAttempt(KafkaSink<String> sink) {
+        sink.open();
+        sink.discoverPartitionCounts();
+        try (StreamWriter writer = sink.getDestination().openStream("denied", 0)) {
+            sink.getDestination().claimTargets("job", "denied", claims -> {});
+            writer.startAttempt(new byte[1]);
+            TestOutput.publishRecords(sink, writer, List.of("b"));
+            writer.storeProgress(true);
         }
     }
 
@@ -190,17 +223,25 @@ class PermissionsTest {
 
     private static void grantOperations(TestBroker broker, ResourceType type, String prefix, AclOperation... operations)
             throws InterruptedException {
+        for (AclOperation operation : operations) {
+            setBinding(broker, createBinding(type, prefix, operation, AclPermissionType.ALLOW), true);
+        }
+    }
+
+    private static AclBinding createBinding(ResourceType type, String prefix, AclOperation operation, AclPermissionType permission) {
+        return new AclBinding(
+                new ResourcePattern(type, prefix, PatternType.PREFIXED), new AccessControlEntry("User:job", "*", operation, permission));
+    }
+
+    private static void setBinding(TestBroker broker, AclBinding binding, boolean isPresent) throws InterruptedException {
         try (AdminSession session = broker.openAdmin()) {
-            for (AclOperation operation : operations) {
-                var binding = new AclBinding(
-                        new ResourcePattern(type, prefix, PatternType.PREFIXED),
-                        new AccessControlEntry("User:job", "*", operation, AclPermissionType.ALLOW));
+            if (isPresent) {
                 session.sendRequest(admin -> admin.createAcls(List.of(binding)).all());
-                while (session.sendRequest(
-                                admin -> admin.describeAcls(binding.toFilter()).values())
-                        .isEmpty()) {
-                    Thread.sleep(10);
-                }
+            } else {
+                session.sendRequest(admin -> admin.deleteAcls(List.of(binding.toFilter())).all());
+            }
+            while (session.sendRequest(admin -> admin.describeAcls(binding.toFilter()).values()).isEmpty() == isPresent) {
+                Thread.sleep(10);
             }
         }
     }

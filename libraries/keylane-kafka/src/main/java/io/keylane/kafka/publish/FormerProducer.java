@@ -1,6 +1,5 @@
 package io.keylane.kafka.publish;
 
-import io.keylane.api.connector.ConnectorException;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerSta
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 
 /**
@@ -21,7 +21,7 @@ record FormerProducer(long producerId, RetryLoop retries, TopicCatalog catalog) 
     /**
      * Has the leader of {@code partition} abort the open transaction, and returns once that marker is replicated.
      *
-     * @throws ConnectorException without the permission Alter on the cluster
+     * @throws ClusterAuthorizationException without the permission Alter on the cluster
      */
     void abortTransaction(TopicPartition partition) {
         for (; ; retries.waitBeforeRetry()) {
@@ -40,9 +40,9 @@ record FormerProducer(long producerId, RetryLoop retries, TopicCatalog catalog) 
                     ? List.<Errors>of()
                     : response.errorCounts().keySet()) {
                 if (error == Errors.CLUSTER_AUTHORIZATION_FAILED) {
-                    throw new ConnectorException(
+                    throw new ClusterAuthorizationException(
                             ("Kafka omitted a transaction marker of producerId=%d in partition %s. Grant the job Alter on the"
-                                            + " cluster, or abort that transaction with kafka-transactions.sh. Then restart a worker")
+                                            + " cluster, or abort that transaction with kafka-transactions.sh")
                                     .formatted(producerId, partition));
                 } else if (error != Errors.NONE) {
                     retries.recordError(error, "partition %s: %s".formatted(partition, error.message()));
