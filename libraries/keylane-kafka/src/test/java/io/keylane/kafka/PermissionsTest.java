@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -27,9 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import io.keylane.api.connector.ConnectorUnavailableException;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job with SASL and only the documented permissions. */
@@ -126,9 +126,11 @@ class PermissionsTest {
     }
 
     /** A {@link ConnectorException} would stop the job, or end a starting worker. */
-    private static void assertDenialsAreTransient(TestBroker broker, KafkaSink<String> sink) throws InterruptedException {
+    private static void assertDenialsAreTransient(TestBroker broker, KafkaSink<String> sink)
+            throws InterruptedException {
         List<AclBinding> denials = new ArrayList<>();
-        denials.add(createBinding(ResourceType.TRANSACTIONAL_ID, "keylane-", AclOperation.WRITE, AclPermissionType.DENY));
+        denials.add(
+                createBinding(ResourceType.TRANSACTIONAL_ID, "keylane-", AclOperation.WRITE, AclPermissionType.DENY));
         for (String topic : List.of("job-output", "job-progress")) {
             for (var operation : List.of(AclOperation.WRITE, AclOperation.READ, AclOperation.DESCRIBE_CONFIGS)) {
                 denials.add(createBinding(ResourceType.TOPIC, topic, operation, AclPermissionType.DENY));
@@ -228,19 +230,26 @@ class PermissionsTest {
         }
     }
 
-    private static AclBinding createBinding(ResourceType type, String prefix, AclOperation operation, AclPermissionType permission) {
+    private static AclBinding createBinding(
+            ResourceType type, String prefix, AclOperation operation, AclPermissionType permission) {
         return new AclBinding(
-                new ResourcePattern(type, prefix, PatternType.PREFIXED), new AccessControlEntry("User:job", "*", operation, permission));
+                new ResourcePattern(type, prefix, PatternType.PREFIXED),
+                new AccessControlEntry("User:job", "*", operation, permission));
     }
 
-    private static void setBinding(TestBroker broker, AclBinding binding, boolean isPresent) throws InterruptedException {
+    private static void setBinding(TestBroker broker, AclBinding binding, boolean isPresent)
+            throws InterruptedException {
         try (AdminSession session = broker.openAdmin()) {
             if (isPresent) {
                 session.sendRequest(admin -> admin.createAcls(List.of(binding)).all());
             } else {
-                session.sendRequest(admin -> admin.deleteAcls(List.of(binding.toFilter())).all());
+                session.sendRequest(
+                        admin -> admin.deleteAcls(List.of(binding.toFilter())).all());
             }
-            while (session.sendRequest(admin -> admin.describeAcls(binding.toFilter()).values()).isEmpty() == isPresent) {
+            while (session.sendRequest(admin ->
+                                    admin.describeAcls(binding.toFilter()).values())
+                            .isEmpty()
+                    == isPresent) {
                 Thread.sleep(10);
             }
         }

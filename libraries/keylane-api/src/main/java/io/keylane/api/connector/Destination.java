@@ -23,16 +23,14 @@ public interface Destination {
     }
 
     /**
-     * Describes a stream of another job, or returns null if it has no progress here. The default fences that job's writer, so a
-     * destination should override it with one that only reads.
+     * Describes a stream of another job, or returns null if it has no progress here. It must not fence that job's writer.
+     * Imports and restores need it to check that they repeat no output; the default refuses them.
      */
     default @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
-        try (StreamWriter writer = openStream(jobInstanceId, streamIndex)) {
-            byte[] progress = writer.readProgress();
-            return progress == null
-                    ? null
-                    : new StreamSnapshot(progress, writer.defersProgress(), StreamSnapshot.Overlap.SHARED);
-        }
+        throw new ConnectorException(
+                ("%s does not implement Destination.inspectStream, so published results cannot be detected."
+                                + " Implement it, or pass --repeat-output")
+                        .formatted(getClass().getName()));
     }
 
     /**

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
-import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 
 /**

@@ -1,7 +1,9 @@
 package io.keylane.engine.edit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.engine.output.FakeDestination;
@@ -29,6 +31,16 @@ class OutputSuccessionTest {
     private StreamProgress readProgress(int streamIndex) {
         return StreamProgress.decodeProgress(
                 destination.openStream("original", streamIndex).readProgress());
+    }
+
+    @Test
+    void refusesWithoutFencingIfDestinationCannotInspectStreams() {
+        Destination writeOnly = (instanceId, streamIndex) -> {
+            throw new AssertionError("The check has fenced streamIndex=" + streamIndex);
+        };
+        var succession = new OutputSuccession(writeOnly, "original", new CheckpointId(1, 40), 1);
+
+        assertThatThrownBy(succession::findUntrackedOutput).hasMessageContainingAll("inspectStream", "--repeat-output");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.keylane.simulation.cluster;
 
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.engine.model.Observation;
 import io.keylane.protocol.testing.SimulatedCluster;
@@ -85,12 +86,26 @@ public final class SimulatedDestination implements Destination {
         return openWriter(jobInstanceId, streamIndex, () -> true);
     }
 
+    @Override
+    public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
+        Stream stream = streams.get(new StreamId(jobInstanceId, streamIndex));
+        return stream == null || stream.progress == null
+                ? null
+                : new StreamSnapshot(stream.progress, false, StreamSnapshot.Overlap.SHARED);
+    }
+
     /** Returns this destination as one worker sees it. */
     Destination createView(BooleanSupplier isReachable) {
         return new Destination() {
             @Override
             public StreamWriter openStream(String jobInstanceId, int streamIndex) {
                 return openWriter(jobInstanceId, streamIndex, isReachable);
+            }
+
+            @Override
+            public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
+                requireAvailable(isReachable);
+                return SimulatedDestination.this.inspectStream(jobInstanceId, streamIndex);
             }
 
             @Override

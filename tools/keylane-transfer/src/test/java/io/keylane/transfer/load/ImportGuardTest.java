@@ -400,9 +400,13 @@ class ImportGuardTest {
 
         @Override
         public StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
-            return uncommittedProgress == null || !progress.containsKey(jobInstanceId + "/" + streamIndex)
-                    ? Destination.super.inspectStream(jobInstanceId, streamIndex)
-                    : new StreamSnapshot(uncommittedProgress, false, StreamSnapshot.Overlap.SHARED);
+            byte[] stored = progress.get(jobInstanceId + "/" + streamIndex);
+            return stored == null
+                    ? null
+                    : new StreamSnapshot(
+                            uncommittedProgress == null ? stored : uncommittedProgress,
+                            false,
+                            StreamSnapshot.Overlap.SHARED);
         }
 
         @Override
