@@ -68,5 +68,10 @@
       <classifier>simulation</classifier>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-transfer</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

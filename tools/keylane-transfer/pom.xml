@@ -30,5 +30,11 @@
       <artifactId>keylane-json</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-protocol</artifactId>
+      <classifier>simulation</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -90,7 +90,7 @@ class ArchitectureTest {
         String forbiddenMethods = "java\\.lang\\.(System\\.(nanoTime|currentTimeMillis)|Math\\.random)\\(.*";
         noClasses()
                 .that()
-                .resideInAnyPackage("io.keylane.engine..", "io.keylane.stateclient..")
+                .resideInAnyPackage("io.keylane.engine..", "io.keylane.stateclient..", "io.keylane.transfer.editor..")
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(forbiddenTypes)

@@ -6,7 +6,6 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.worker.TestAssignments;
 import io.keylane.protocol.CheckpointId;

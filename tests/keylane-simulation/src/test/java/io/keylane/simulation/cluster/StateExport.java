@@ -1,8 +1,6 @@
 package io.keylane.simulation.cluster;
 
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.edit.PortableEntries;
-import io.keylane.engine.edit.ShardRange;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -10,6 +8,8 @@ import io.keylane.simulation.check.PromiseChecker;
 import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.PageReader;
+import io.keylane.transfer.editor.PortableEntries;
+import io.keylane.transfer.editor.ShardRange;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package io.keylane.transfer.edit;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
-import io.keylane.engine.edit.WatermarkLowering;
+import io.keylane.transfer.editor.WatermarkLowering;
 import io.keylane.transfer.session.ToolSession;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.FileSignature;
-import io.keylane.engine.edit.ShardEntries;
-import io.keylane.engine.edit.WatermarkLowering;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.transfer.editor.ShardEntries;
+import io.keylane.transfer.editor.WatermarkLowering;
 import io.keylane.transfer.session.Futures;
 import io.keylane.transfer.state.EarlyExportGuard;
 import io.keylane.transfer.state.EntryParser;

@@ -2,10 +2,10 @@ package io.keylane.transfer.load;
 
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ProgressReporter;
-import io.keylane.engine.edit.StateEditor;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.EditMessage.EditGrant;
+import io.keylane.transfer.editor.StateEditor;
 import io.keylane.transfer.session.ToolSession;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.keylane.transfer.load;
 
-import io.keylane.engine.edit.ShardEntries;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.transfer.editor.ShardEntries;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Map;

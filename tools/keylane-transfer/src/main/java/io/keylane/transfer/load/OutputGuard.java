@@ -5,7 +5,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.graph.Operation;
 import io.keylane.coordinator.admin.OutputResponse;
-import io.keylane.engine.edit.OutputSuccession;
+import io.keylane.engine.output.OutputSuccession;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;

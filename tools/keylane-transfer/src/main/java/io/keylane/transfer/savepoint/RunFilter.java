@@ -1,7 +1,6 @@
 package io.keylane.transfer.savepoint;
 
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.edit.ShardRange;
 import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunQuery;
@@ -13,6 +12,7 @@ import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
 import io.keylane.store.StoreMemory;
+import io.keylane.transfer.editor.ShardRange;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;

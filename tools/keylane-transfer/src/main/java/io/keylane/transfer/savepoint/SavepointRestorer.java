@@ -4,7 +4,7 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
-import io.keylane.engine.edit.OutputSuccession;
+import io.keylane.engine.output.OutputSuccession;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;

@@ -1,7 +1,7 @@
 package io.keylane.transfer.savepoint;
 
 import io.keylane.admin.ProgressReporter;
-import io.keylane.engine.edit.ShardEntries;
+import io.keylane.transfer.editor.ShardEntries;
 import io.keylane.transfer.load.ImportSource;
 import java.io.IOException;
 import java.nio.file.Path;

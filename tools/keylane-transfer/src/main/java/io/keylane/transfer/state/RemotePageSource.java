@@ -1,7 +1,6 @@
 package io.keylane.transfer.state;
 
 import io.keylane.admin.ClusterAccess;
-import io.keylane.engine.edit.ShardRange;
 import io.keylane.node.ClientEnvironment;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.StorageMessage;
@@ -9,6 +8,7 @@ import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.PageReader;
 import io.keylane.stateclient.StateClient;
+import io.keylane.transfer.editor.ShardRange;
 
 /** Reads pages of a pinned checkpoint from the storage nodes. The reader runs on the environment's main loop. */
 final class RemotePageSource implements CheckpointScanner.PageSource, AutoCloseable {

@@ -17,7 +17,7 @@ import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.OutputResponse;
-import io.keylane.engine.edit.OutputSuccession;
+import io.keylane.engine.output.OutputSuccession;
 import io.keylane.engine.output.StreamProgress;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;

@@ -3,12 +3,12 @@ package io.keylane.transfer.savepoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.keylane.engine.edit.ShardEntries;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.transfer.editor.ShardEntries;
 import io.keylane.transfer.load.ImportSource;
 import java.io.IOException;
 import java.nio.file.Files;

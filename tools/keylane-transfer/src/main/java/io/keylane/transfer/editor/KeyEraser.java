@@ -1,4 +1,4 @@
-package io.keylane.engine.edit;
+package io.keylane.transfer.editor;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;

@@ -1,4 +1,4 @@
-package io.keylane.engine.edit;
+package io.keylane.engine.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
-import io.keylane.engine.output.FakeDestination;
-import io.keylane.engine.output.StreamProgress;
 import io.keylane.protocol.CheckpointId;
 import java.util.UUID;
 import java.util.stream.IntStream;

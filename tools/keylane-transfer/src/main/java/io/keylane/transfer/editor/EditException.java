@@ -1,4 +1,4 @@
-package io.keylane.engine.edit;
+package io.keylane.transfer.editor;
 
 import io.keylane.protocol.message.EditReasons;
 

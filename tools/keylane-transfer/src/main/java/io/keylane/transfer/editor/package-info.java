@@ -1,5 +1,5 @@
 /** The state machines with which tools change stored state: imports, restores and erasures. */
 @NullMarked
-package io.keylane.engine.edit;
+package io.keylane.transfer.editor;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,9 +1,8 @@
-package io.keylane.engine.edit;
+package io.keylane.engine.output;
 
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
-import io.keylane.engine.output.StreamProgress;
 import io.keylane.protocol.CheckpointId;
 import java.util.ArrayList;
 import java.util.List;

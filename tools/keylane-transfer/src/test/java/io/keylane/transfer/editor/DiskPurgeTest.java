@@ -1,4 +1,4 @@
-package io.keylane.engine.edit;
+package io.keylane.transfer.editor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
