@@ -43,8 +43,18 @@ overloaded machine, so these are single runs of 10 s, and their latencies mean n
 | Storage, main loops, with all their other work | 7.2 | 6.7 |
 
 That is about half a core for the gateway, and a fifth of a core per storage node. Writing JSON had 116 of the gateway's 357 Java samples.
-In the simulation, requests of 6 keys under `remote` take 10.2 ms at the median and 23.9 ms at the p99, with one latency draw per key and the job's hedge policy.
-So the target of 25 ms for 10 keys is marginal. The lever is the hedge delay, now 1.2 times the 90th percentile.
+
+## Hedging
+
+3,000 simulated requests of 10 keys under `remote`, with one latency draw per key and no time for HTTP:
+
+| Hedge delay, of the job's | p50, ms | p99, ms | Repeated keys |
+|---|---|---|---|
+| **100%** | 11.8 | 24.1 | 1.5% |
+| 90% | 11.8 | 22.2 | 7.3% |
+| 80% | 11.8 | 55.9 | 11.2% |
+
+At 80%, useless hedges exceed the budget of 10%. A gain of 2 ms is not worth being that close, so the target of 25 ms is marginal.
 
 ## Open
 

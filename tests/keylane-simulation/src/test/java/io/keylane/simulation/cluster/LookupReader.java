@@ -36,7 +36,7 @@ public final class LookupReader {
     public static final Duration MAX_STALENESS = Duration.ofSeconds(1);
 
     private static final List<String> KEYS =
-            IntStream.range(0, 6).mapToObj(Program::formatKey).toList();
+            IntStream.range(0, 10).mapToObj(Program::formatKey).toList();
     private static final long MAX_PAUSE_NANOS = Duration.ofMillis(40).toNanos();
 
     private final TestCluster cluster;
