@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.HistoryPosition;
+import io.keylane.coordinator.state.ImportNames;
+import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
@@ -72,6 +76,17 @@ class ElasticScenarioTest extends Scenario {
                             HistoryPosition.parseIdentifier(history.get(index).identifier())))
                     .isEqualTo(history.subList(index + 1, history.size()));
         }
+    }
+
+    @Test
+    void commitsNoPartialCheckpointWhileImportMayReplaceJob() {
+        var creation = new Change.CreateJob("import", cluster.getJobRecord().placement());
+        cluster.getLog().commitEntry(new Command(ImportNames.toImportName(ProgramJob.NAME), 0, creation).toBytes());
+        runUntilNextCheckpoint();
+        long partialCount = cluster.getJobRecord().recoveryPoint().partialCount();
+        getWorker(0).setPaused(true);
+        runWithInput(Duration.ofMillis(300));
+        assertThat(cluster.getJobRecord().recoveryPoint().partialCount()).isEqualTo(partialCount);
     }
 
     @Test

@@ -396,7 +396,10 @@ final class JobController {
                             ? checkpoints.getStreamPositions()
                             : job.recoveryPoint().streams());
         }
-        CompleteCheckpoint completion = checkpoints.findCompletion(job, pins.hasRequest(), partialCommits.isDue());
+        // An import detects new output of the job that it replaces by the completed checkpoint, which a partial one
+        // keeps.
+        CompleteCheckpoint completion =
+                checkpoints.findCompletion(job, pins.hasRequest(), partialCommits.isDue() && !hasImport());
         if (completion != null) {
             return completion;
         }
