@@ -28,10 +28,33 @@ The protocol model was rerun with the first two changes: 10,000 seeds, 4.7 milli
 ## Wrong guesses
 
 - A shard's own first segment did not suffice to delete aborted log files. On a full disk, the first request failed the log, and later requests were refused before their parents were read. Parents are now read first.
-- An erasure waited for ever after an unaligned checkpoint: the leader proposed an edit that the log refused, instead of the aligned checkpoint. 8 of the first 74 seeds found it.
+- An erasure waited for ever after an unaligned checkpoint: the leader proposed an edit that the log refused, instead of the aligned checkpoint. 7 of the first 74 seeds found it.
 - The inbox did not count admitted bytes, so its limit never applied. 1,500 random seeds passed regardless, and a unit test found it.
 - Random runs find 14 of the 16 planted mistakes within 40 seeds. Early deletion of the log takes 20 s to show, and sources that run during the replay did not show in 68 seeds. Both have a scripted scenario.
 
+## Checks so far
+
+All ran with `elastic` forced, on four cores of an overloaded machine.
+
+| Check | Result |
+|---|---|
+| Random simulation, 814 seeds with the inbox limit and 1,573 before it | No violation, with 2,847 recoveries from unaligned checkpoints |
+| The model's 16 simplifications, planted in the production code | Each fails (`ElasticPlantedBugTest`). |
+| `keylane chaos`, 300 s, 3 workers, seed 4101 | Passed. 2,863 of 8,142 checkpoints were partial. Its faults killed no worker. |
+| A recorded history, 150 s, 15 attempts, with killed workers and wiped storage nodes | All output and four exports were right. **Two rules failed**, as below. |
+
+Both rules are statements about aligned checkpoints that this design contradicts:
+
+- "At most 16 epochs are open in an outage." The run had 49, because the other workers lead by up to 2 s. A lead of 16 epochs would cover a pause of only 0.5 s.
+- "The output of all offsets of an attempt is published before the next attempt's first checkpoint." 18 partition checks failed; the three that were read belong to a recovery epoch, which produces the output of the logged records.
+
 ## Before `auto` may select it
 
-With `elastic` forced: 50,000 new simulation seeds, `keylane chaos` for 30 minutes and with all cases, and independently recorded histories with power losses and backups.
+1. Decide the two rules above: restate them for elastic attempts, or keep `aligned` as the default.
+2. Let an export after a crash run the recovery epoch itself. That epoch needs the job's arguments, a worker's credentials and, for the takeover, the sink. Until then it is refused, also if the log is empty.
+3. Bound the replay. It ignores credit and takes one epoch, so its size is that of all inboxes and uncommitted admissions. A rollback for large records cannot spread it. A replay over several epochs needs cursors per key group in the checkpoint.
+4. Detect a lost partial checkpoint on storage nodes. They report only their highest applied epoch, which the leader compares with the vector's highest. This matters only if the log and all its backups have lost that entry.
+5. Test `keylane skip` of a logged record in a cluster. Only its filter has a test, and the skip is not counted.
+6. Derive the adaptive interval from a typical worker's phases instead of the slowest one's, and show cursor lag in the status.
+7. Measure latency and CPU time against `aligned` on an idle machine, and the leader with `CoordinatorBenchmark`. Each partial checkpoint repeats all offsets and cursors.
+8. Run 50,000 new simulation seeds, `keylane chaos` for 30 minutes and with all cases, and recorded histories with power losses and backups.
