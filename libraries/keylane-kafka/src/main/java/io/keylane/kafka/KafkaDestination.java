@@ -137,6 +137,11 @@ final class KafkaDestination implements Destination {
     }
 
     @Override
+    public String getSystemId() {
+        return Objects.requireNonNullElse(getClients().monitor.findClusterId(), "");
+    }
+
+    @Override
     public String describeOutage() {
         return getClients().monitor.describeOutage();
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -31,6 +32,33 @@ class ForeignClusterTest extends BrokerFixture {
     @AfterAll
     static void stopForeignBroker() throws IOException {
         foreignBroker.close();
+    }
+
+    /** The foreign broker answers first. With one own address the counts are equal, until the foreign one has gone. */
+    @ParameterizedTest(name = "ownAddressCount={0}")
+    @ValueSource(ints = {1, 2})
+    void beginsWithClusterOfMostBootstrapServers(int ownAddressCount) throws Exception {
+        foreignBroker.createTopic(new NewTopic(topic, 5, (short) 1));
+        var expectedPartitions = KafkaSource.builder(cluster, topic).build().listPartitions();
+        try (var reusedAddress = new RequestProxy(0); var firstAddress = new RequestProxy(0); var secondAddress = new RequestProxy(0)) {
+            reusedAddress.redirectConnections(foreignBroker.getProxy());
+            var servers = new StringJoiner(",").add(reusedAddress.getAddress());
+            for (RequestProxy proxy : List.of(firstAddress, secondAddress).subList(0, ownAddressCount)) {
+                proxy.redirectConnections(broker.getProxy());
+                proxy.setRequestDelay(apiKey -> 30);
+                servers.add(proxy.getAddress());
+            }
+            KafkaCluster startingCluster = createClusterBuilder(servers.toString()).build();
+            ClusterMonitor monitor = SharedClients.forProperties(startingCluster.getProperties()).monitor;
+            while (monitor.getView().brokers().isEmpty() && firstAddress.getRequestCount() < 5) {
+                Thread.sleep(20);
+            }
+            assertThat(monitor.findClusterId()).isEqualTo(ownAddressCount == 1 ? null : cluster.getDestination().getSystemId());
+
+            reusedAddress.redirectConnections(broker.getProxy());
+
+            assertThat(KafkaSource.builder(startingCluster, topic).build().listPartitions()).isEqualTo(expectedPartitions);
+        }
     }
 
     /** Brokers before Kafka 4.4 do not check the cluster id. */

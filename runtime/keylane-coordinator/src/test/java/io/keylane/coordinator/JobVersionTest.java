@@ -41,6 +41,27 @@ final class JobVersionTest {
     }
 
     @Test
+    void refusesAddedWorkerThatHasReachedOtherDestination() {
+        ScriptedWorker added = cluster.startWorker("worker-2");
+        added.destinationId = "foreign";
+        cluster.runForMillis(10_000);
+
+        assertThat(added.refusal).contains("id=foreign", "id=destination");
+        assertThat(cluster.getJob().attempt().number()).isOne();
+    }
+
+    @Test
+    void resumesStoppedJobOnlyOnWorkersWithOneDestination() {
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 1000);
+        cluster.startWorker("worker-0").destinationId = "replacement";
+        cluster.runForMillis(15_000);
+        cluster.runUntilState(JobState.RUNNING, 2);
+
+        assertThat(cluster.getJob().attempt().workers()).hasSize(1);
+        assertThat(workers.get(1).refusal).contains("id=replacement", "id=destination");
+    }
+
+    @Test
     void staysStoppedAfterStopWhileNewWorkerWaitsForOthers() {
         cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 1000);
         workers.forEach(worker -> cluster.crashNode(worker.getName()));

@@ -42,6 +42,7 @@ final class ScriptedWorker implements MessageHandler {
     final long incarnation;
     String jobName = "job";
     String graphFingerprint = "graph";
+    String destinationId = "destination";
     boolean hasSink = true;
     int taskCount = 2;
     List<StateSchema> schemas = List.of(createSchema("count", "long"));
@@ -121,7 +122,8 @@ final class ScriptedWorker implements MessageHandler {
                 possiblyMovedSources,
                 assignment != null,
                 List.of(),
-                boundaries);
+                boundaries,
+                destinationId);
     }
 
     @Override

@@ -60,6 +60,14 @@ public interface Destination {
         return other;
     }
 
+    /**
+     * Identifies the system that the open sinks of this process have reached, such as a Kafka cluster, or returns an empty string.
+     * Workers with different ids never run a job together. Must not block.
+     */
+    default String getSystemId() {
+        return "";
+    }
+
     /** Like {@link Source#describeOutage}. */
     default String describeOutage() {
         return "";

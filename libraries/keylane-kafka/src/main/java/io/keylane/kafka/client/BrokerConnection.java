@@ -1,7 +1,6 @@
 package io.keylane.kafka.client;
 
 import java.util.List;
-import java.util.Objects;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -128,7 +127,7 @@ final class BrokerConnection {
     }
 
     private boolean acceptCluster(MetadataResponse response) {
-        if (context.acceptClusterId(Objects.requireNonNullElse(response.clusterId(), ""))) {
+        if (!context.isForeign(response)) {
             mismatch = null;
             return true;
         }

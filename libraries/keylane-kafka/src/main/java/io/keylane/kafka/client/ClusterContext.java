@@ -2,6 +2,8 @@ package io.keylane.kafka.client;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 
 /** What all connections to one cluster share. Thread-safe. */
@@ -12,7 +14,7 @@ final class ClusterContext {
     /** After each change, all sockets are closed. */
     final AtomicInteger rebootstrapCount = new AtomicInteger();
 
-    /** That of the first cluster that has answered. It never changes. */
+    /** The one that most bootstrap servers have reported. It never changes. */
     private final AtomicReference<@Nullable String> clusterId = new AtomicReference<>();
 
     @Nullable
@@ -20,8 +22,17 @@ final class ClusterContext {
         return clusterId.get();
     }
 
-    /** Returns whether {@code reportedId} is the first id, or equals it. */
-    boolean acceptClusterId(String reportedId) {
-        return clusterId.compareAndSet(null, reportedId) || reportedId.equals(clusterId.get());
+    void setClusterId(String selectedId) {
+        clusterId.compareAndSet(null, selectedId);
+    }
+
+    /** Is false until the id is set. Only bootstrap servers are called until then. */
+    boolean isForeign(MetadataResponse response) {
+        String expectedId = clusterId.get();
+        return expectedId != null && !expectedId.equals(getClusterId(response));
+    }
+
+    static String getClusterId(MetadataResponse response) {
+        return Objects.requireNonNullElse(response.clusterId(), "");
     }
 }

@@ -68,6 +68,11 @@ public final class ClusterMonitor {
         return outage;
     }
 
+    /** Returns the id of the only cluster that this process accepts, or null until it has reached one. */
+    public @Nullable String findClusterId() {
+        return context.findClusterId();
+    }
+
     ClusterContext getContext() {
         return context;
     }

@@ -17,12 +17,15 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks all brokers for metadata at the same time, so that none can delay the answers of the others. In each round, one
  * of them in turn also describes the topics. Thread ownership: the thread of the {@link ClusterMonitor}.
  */
 final class MetadataPoller {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MetadataPoller.class);
     private static final long RESPONSE_TIMEOUT_MILLIS = 1000;
     private static final long OUTAGE_TIMEOUT_MILLIS = 2000;
 
@@ -40,6 +43,10 @@ final class MetadataPoller {
     /** The last round in which each broker has described the topics. */
     private final Map<Integer, Long> describingRoundsByNodeId = new HashMap<>();
 
+    /** Until the cluster is selected, the last response of each bootstrap server. */
+    private final Map<Integer, MetadataResponse> bootstrapResponses = new HashMap<>();
+
+    private boolean hasLoggedTie;
     private long nowMillis;
     private long lastBrokerResponseMillis;
     private long roundCount;
@@ -91,16 +98,53 @@ final class MetadataPoller {
             if (response != null && response.topLevelError() == Errors.REBOOTSTRAP_REQUIRED) {
                 restartBootstrap();
                 return true;
-            } else if (response != null && BrokerProbe.isUsable(response)) {
+            } else if (response == null || !BrokerProbe.isUsable(response)) {
+                continue;
+            }
+            if (context.findClusterId() == null) {
+                bootstrapResponses.put(entry.getKey(), response);
+            } else {
                 hasResponse = true;
                 if (entry.getKey() >= 0) {
                     lastBrokerResponseMillis =
                             Math.max(lastBrokerResponseMillis, entry.getValue().getNextCallMillis());
                 }
-                metadata.addResponse(entry.getKey(), response);
+                addResponse(entry.getKey(), response);
             }
         }
-        return hasResponse;
+        return hasResponse || (!bootstrapResponses.isEmpty() && trySelectCluster());
+    }
+
+    private void addResponse(int nodeId, MetadataResponse response) {
+        if (context.isForeign(response)) {
+            // The socket is older than the selection.
+            connections.disconnectNodes(node -> node.id() == nodeId);
+        } else {
+            metadata.addResponse(nodeId, response);
+        }
+    }
+
+    /** The first answer may be that of another cluster at a reused address, so the one with most bootstrap servers is selected. */
+    private boolean trySelectCluster() {
+        bootstrapResponses.keySet().removeIf(nodeId -> !getProbe(nodeId).hasLastCallSucceeded());
+        Map<String, Long> countsById = bootstrapResponses.values().stream()
+                .collect(Collectors.groupingBy(ClusterContext::getClusterId, Collectors.counting()));
+        long maxCount = countsById.values().stream().reduce(0L, Math::max);
+        if (maxCount == 0 || (2 * maxCount <= probesByNodeId.size() && !probesByNodeId.values().stream().allMatch(this::hasHadTimeToAnswer))) {
+            return false;
+        }
+        countsById.values().removeIf(count -> count < maxCount);
+        if (countsById.size() > 1) {
+            if (!hasLoggedTie) {
+                LOGGER.warn("Waiting, because bootstrapServers={} reach several Kafka clusters equally: {}", bootstrapServers.formatAddresses(), countsById.keySet());
+            }
+            hasLoggedTie = true;
+            return false;
+        }
+        context.setClusterId(countsById.keySet().iterator().next());
+        bootstrapResponses.forEach(this::addResponse);
+        bootstrapResponses.clear();
+        return true;
     }
 
     void addLeaderHint(LeaderHint hint) {
@@ -230,6 +274,10 @@ final class MetadataPoller {
     }
 
     private BrokerProbe getProbe(Node node) {
-        return probesByNodeId.computeIfAbsent(node.id(), unused -> new BrokerProbe());
+        return getProbe(node.id());
+    }
+
+    private BrokerProbe getProbe(int nodeId) {
+        return probesByNodeId.computeIfAbsent(nodeId, unused -> new BrokerProbe());
     }
 }

@@ -128,6 +128,11 @@ public record PreparedJob(
         }
     }
 
+    String getDestinationId() {
+        Destination destination = discoveryGraph.getDestination();
+        return destination == null ? "" : destination.getSystemId();
+    }
+
     boolean hasSink() {
         return graphs.get(0).getDestination() != null;
     }

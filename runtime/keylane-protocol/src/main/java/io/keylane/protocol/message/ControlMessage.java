@@ -51,6 +51,7 @@ public sealed interface ControlMessage extends Message {
      * @param hasHadAssignment whether the process has been part of an attempt, which an earlier leader may have started
      * @param sequentialSources those of which one task reads all partitions
      * @param boundaries by source, its planned additions of partitions, ascending
+     * @param destinationId identifies the system that the sinks have reached, or is empty
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -66,7 +67,8 @@ public sealed interface ControlMessage extends Message {
             List<String> possiblyMovedSources,
             boolean hasHadAssignment,
             List<String> sequentialSources,
-            Map<String, List<PartitionBoundary>> boundaries)
+            Map<String, List<PartitionBoundary>> boundaries,
+            String destinationId)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -108,7 +110,7 @@ public sealed interface ControlMessage extends Message {
                             .toList(),
                     hasHadAssignment,
                     sequentialSources,
-                    newBoundaries);
+                    newBoundaries, destinationId);
         }
 
         public WorkerRegistration withAssignment() {
@@ -126,7 +128,7 @@ public sealed interface ControlMessage extends Message {
                     possiblyMovedSources,
                     true,
                     sequentialSources,
-                    boundaries);
+                    boundaries, destinationId);
         }
     }
 

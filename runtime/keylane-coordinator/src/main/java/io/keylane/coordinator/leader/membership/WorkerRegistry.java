@@ -260,6 +260,8 @@ public final class WorkerRegistry {
                         ("The job's code, the job graph, its states or the job's shared arguments differ from those of the running worker"
                                         + " '%s'. Stop all workers of job='%s' to change the job")
                                 .formatted(other.getName(), registration.jobName());
+            } else if (session.hasOtherDestination(other)) {
+                conflict = describeOtherDestination(session, other);
             } else if (taskCount > keyGroupCount) {
                 conflict = "With taskCount=%d more, the job would have more tasks than its keyGroupCount=%d"
                         .formatted(registration.taskCount(), keyGroupCount);
@@ -272,7 +274,8 @@ public final class WorkerRegistry {
                 refuseWorker(session, conflict);
                 return;
             }
-            hasConflict |= conflict != null;
+            // A new leader learns the destination of an attempt's worker only from its registration.
+            hasConflict |= conflict != null || (other.registration == null && !session.getDestinationId().isEmpty());
         }
         if (!hasConflict && !canReadExchangeLog(session, job)) {
             refuseWorker(
@@ -290,17 +293,23 @@ public final class WorkerRegistry {
         return vector == null || vector.graphFingerprint().equals(session.graphFingerprint);
     }
 
-    /** The idle processes of a stopped or failed job give way to a new process with another version. */
+    /** The idle processes of a stopped or failed job give way to a new process with another version or destination. */
     private void refuseSupersededWorkers(WorkerSession successor, JobRecord job) {
         for (WorkerSession other : getAdmitted()) {
-            if (other.isKnownTo(job) && !other.isLeaving() && !successor.hasSameGraph(other)) {
+            if (other.isKnownTo(job) && !other.isLeaving() && (!successor.hasSameGraph(other) || successor.hasOtherDestination(other))) {
                 other.isAdmitted = false;
                 refuseWorker(
                         other,
-                        "Worker '%s' resumes job='%s' with another version. Restart this worker with that version"
+                        successor.hasSameGraph(other) ? describeOtherDestination(other, successor) : "Worker '%s' resumes job='%s' with another version. Restart this worker with that version"
                                 .formatted(successor.getName(), job.name()));
             }
         }
+    }
+
+    private static String describeOtherDestination(WorkerSession refused, WorkerSession other) {
+        return ("Its sinks have reached the system with id=%s, but those of worker '%s' the one with id=%s."
+                        + " Check which system answers at their address, and start this worker again")
+                .formatted(refused.getDestinationId(), other.getName(), other.getDestinationId());
     }
 
     private void refuseWorker(WorkerSession session, String reason) {

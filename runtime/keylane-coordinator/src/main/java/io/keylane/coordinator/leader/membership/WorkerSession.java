@@ -76,6 +76,15 @@ public final class WorkerSession {
         return assignmentNanos >= 0 || registration == null || registration.hasHadAssignment();
     }
 
+    /** Is empty if the destination has none, or the registration has yet to arrive. */
+    String getDestinationId() {
+        return registration == null ? "" : registration.destinationId();
+    }
+
+    boolean hasOtherDestination(WorkerSession other) {
+        return !getDestinationId().isEmpty() && !other.getDestinationId().isEmpty() && !getDestinationId().equals(other.getDestinationId());
+    }
+
     boolean hasSameGraph(WorkerSession other) {
         return graphFingerprint.equals(other.graphFingerprint)
                 && (registration == null
