@@ -57,3 +57,6 @@ The fraud job on real processes and four shared cores, one run each, with the se
 | `cluster restart` after 1 million payments, each storage node down for 15 s | 345 s for 7 nodes |
 
 Only the first row was also run on 0.3.0. Seeds 940100000 to 940100999 passed in each of the four kinds of random simulation; in them, 3,331 imports applied spill files.
+
+**Independent attempt.** `SpillFaultTest` combines power losses of the receiver and the sources, full disks, replaced disks, cancelled moves and new attempts during spills. All 80 seeds passed, half of them on the production store; CI runs 8.
+A second reader found both changed tests as strict as before: `resumesCopyAfterEitherSideRestarts` has a lower limit in bytes, and `boundsLogOfLongCopy` allows 15 log files instead of 140 and still requires an unfinished copy.

@@ -17,4 +17,13 @@ On a mismatch, `NetworkClient` disconnects all nodes that the updater lists, so 
 
 **Test.** `ForeignClusterTest`, with and without the broker's check.
 
-**Limits.** The id is not stored with the job: a process that starts while a foreign broker answers at a bootstrap address can begin with that cluster. After Kafka is deliberately replaced, workers need a restart; `status` names both ids.
+## Independent attempt: the foreign broker answers when a worker starts
+
+| Scenario, with real processes | Before | Fix | Test |
+|---|---|---|---|
+| A worker is added while the sink's own bootstrap address leads to another cluster | **Wrong result:** 35 of 60 results went to that cluster, and the job stayed `RUNNING`. A new stream has no progress record whose absence would stop it. | A registration has `Destination.getSystemId`, and the coordinator admits only workers with equal ids. | `JobVersionTest` |
+| The job restarts while the fastest of three bootstrap addresses does | The job failed with "The input was replaced". | A process selects the cluster that most bootstrap servers report, and waits during a tie. | `ForeignClusterTest` |
+
+Rejected: the id as part of the graph fingerprint, which unaligned checkpoints store and whose refusal names another cause; and a stored id, which would need a command for a deliberate replacement. If all workers reach another output cluster, the missing progress record already stops the job.
+
+**Limits.** A process still begins with a foreign cluster that has most of the bootstrap servers that answer within 1 s, such as the only one. That worker is refused, or fails the job until it restarts. A new job has nothing to compare with. After Kafka is deliberately replaced, workers need a restart; `status` names both ids.

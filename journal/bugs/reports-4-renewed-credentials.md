@@ -11,3 +11,5 @@
 **Test.** `LoginTest.readsPasswordFromConfigProviderAgainAfterRefusal`.
 
 **Limit.** Values that the job itself reads and passes to `setProperty` are fixed for the process.
+
+**Independent attempt.** The broker changed its certificate authority. The trust store was outdated, missing and half written for 8 s each. Output resumed 7 s after its renewal.

@@ -12,3 +12,5 @@
 | All brokers are asked for a further partition after each fetch with records | **Kept.** A producer can learn of an addition from any broker before the fetched partitions' leaders apply it, so their answers alone prove nothing. The controller's report and one current broker also suffice, but take two consecutive requests and load the controller; that remains the fallback. |
 
 **Tests.** `ConnectionTest`, `LoginTest.connectsIfLoginTakesFourSeconds`, `BootstrapServersTest`. Kerberos was not run.
+
+**Independent attempt.** Under load on three brokers: three rounds of leader moves for input and output, a restart and a kill. Both sink modes gave exact output in one attempt, one of them with 8 fetch session slots per broker. The gain of leader hints was not measured.
