@@ -26,4 +26,4 @@ On a mismatch, `NetworkClient` disconnects all nodes that the updater lists, so 
 
 Rejected: the id as part of the graph fingerprint, which unaligned checkpoints store and whose refusal names another cause; and a stored id, which would need a command for a deliberate replacement. If all workers reach another output cluster, the missing progress record already stops the job.
 
-**Limits.** A process still begins with a foreign cluster that has most of the bootstrap servers that answer within 1 s, such as the only one. That worker is refused, or fails the job until it restarts. A new job has nothing to compare with. After Kafka is deliberately replaced, workers need a restart; `status` names both ids.
+**Limits.** A process still begins with a foreign cluster that has most of the bootstrap servers that answer within 4 s, such as the only one. A first limit of 1 s failed on overloaded cores. That worker is refused, or fails the job until it restarts. A new job has nothing to compare with. After Kafka is deliberately replaced, workers need a restart; `status` names both ids.

@@ -18,3 +18,5 @@
 **Tests.** `ConnectionTest`.
 
 **Limit.** A transaction takes several consecutive requests, so the latency is a multiple of `KafkaProducer`'s: 12 to 13 s at 1.5 s per request, and 33 to 57 s at 4 s (one run each, one broker).
+
+**Independent attempt.** With one, two and all of three brokers delayed by 1.5 to 3 s under load, both sink modes gave exact output in one attempt. At 6 s per request on one broker, the job also continued, with a latency of 94 to 108 s without transactions and 132 to 187 s with them.

@@ -13,3 +13,5 @@
 **Tests.** `ConnectionTest.reportsUnknownStartWhileTimestampSearchFails`, `MembershipTest.waitsForStartOffsetsOfNewSource`, `WorkerTest.registersAgainOnceStartOffsetIsKnown`.
 
 **Limits.** Each worker still searches when it starts. A new job whose search failed at first begins with a merge, unless it declares its former partition counts.
+
+**Independent attempt.** A new job waited during an outage of the remote tier, and then copied the expected 120 records. Each of the three tests fails without its part of the fix.

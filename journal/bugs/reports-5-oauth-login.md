@@ -6,3 +6,5 @@
 A missing class is named if code refers to it, or if Keylane or its clients look it up. A name that user code looks up may come from a record, and stays hidden.
 
 **Tests.** `DeploymentIT.shipsLibrariesOfKafkaOauthLogin`, `RedactedExceptionTest.namesMissingClassUnlessUserCodeHasLookedItUp`.
+
+**Independent attempt.** `RedactedExceptionTest` fails without the fix. The `lib` directory of 0.3.0 lacks the jar that `DeploymentIT` requires.

@@ -11,3 +11,5 @@ A retry inside the writer would save the restart, but a refused transactional re
 invalid still stops the job, because each attempt would send the same record.
 
 **Test.** `PermissionsTest.needsClusterPermissionOnlyToAvoidTransactions` denies seven operations in turn.
+
+**Independent attempt.** Under load, the documented permissions were missing for 4 s in seven combinations, and then the password was wrong for 15 s. The job resumed each time, with exact output in transactions.

@@ -40,24 +40,33 @@ class ForeignClusterTest extends BrokerFixture {
     void beginsWithClusterOfMostBootstrapServers(int ownAddressCount) throws Exception {
         foreignBroker.createTopic(new NewTopic(topic, 5, (short) 1));
         var expectedPartitions = KafkaSource.builder(cluster, topic).build().listPartitions();
-        try (var reusedAddress = new RequestProxy(0); var firstAddress = new RequestProxy(0); var secondAddress = new RequestProxy(0)) {
+        try (var reusedAddress = new RequestProxy(0);
+                var firstAddress = new RequestProxy(0);
+                var secondAddress = new RequestProxy(0)) {
             reusedAddress.redirectConnections(foreignBroker.getProxy());
             var servers = new StringJoiner(",").add(reusedAddress.getAddress());
             for (RequestProxy proxy : List.of(firstAddress, secondAddress).subList(0, ownAddressCount)) {
                 proxy.redirectConnections(broker.getProxy());
-                proxy.setRequestDelay(apiKey -> 30);
+                proxy.setRequestDelay(apiKey -> 500);
                 servers.add(proxy.getAddress());
             }
-            KafkaCluster startingCluster = createClusterBuilder(servers.toString()).build();
+            KafkaCluster startingCluster =
+                    createClusterBuilder(servers.toString()).build();
             ClusterMonitor monitor = SharedClients.forProperties(startingCluster.getProperties()).monitor;
-            while (monitor.getView().brokers().isEmpty() && firstAddress.getRequestCount() < 5) {
+            while (monitor.getView().brokers().isEmpty()
+                    && (ownAddressCount > 1 || firstAddress.getRequestCount() < 5)) {
                 Thread.sleep(20);
             }
-            assertThat(monitor.findClusterId()).isEqualTo(ownAddressCount == 1 ? null : cluster.getDestination().getSystemId());
+            assertThat(monitor.findClusterId())
+                    .isEqualTo(
+                            ownAddressCount == 1
+                                    ? null
+                                    : cluster.getDestination().getSystemId());
 
             reusedAddress.redirectConnections(broker.getProxy());
 
-            assertThat(KafkaSource.builder(startingCluster, topic).build().listPartitions()).isEqualTo(expectedPartitions);
+            assertThat(KafkaSource.builder(startingCluster, topic).build().listPartitions())
+                    .isEqualTo(expectedPartitions);
         }
     }
 

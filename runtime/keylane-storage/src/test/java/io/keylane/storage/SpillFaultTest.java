@@ -33,10 +33,12 @@ final class SpillFaultTest {
         cluster = seed % 2 == 0
                 ? new StorageCluster(seed, StorageCluster.SMALL_SETTINGS)
                 : new StorageCluster(seed, StorageCluster.SMALL_SETTINGS, RunRepairTest.ProductionStores::new);
-        cluster.simulation.getNetwork().addInterceptor((senderName, receiverName, message) ->
-                areDigestsPending && message instanceof DigestResponse response && !response.isRefused()
-                        ? new DigestResponse(response.batchId(), false, "", response.shard(), 0, false)
-                        : message);
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor((senderName, receiverName, message) ->
+                        areDigestsPending && message instanceof DigestResponse response && !response.isRefused()
+                                ? new DigestResponse(response.batchId(), false, "", response.shard(), 0, false)
+                                : message);
         job = new ModelJob(cluster, 1, SHARD_COUNT);
         job.keyCount = 2000;
         job.runEpochs(200);
@@ -103,15 +105,22 @@ final class SpillFaultTest {
         setPlacement(List.of(0, 1, 2), List.of());
         job.receivers = StorageCluster.REPLICAS;
         job.runEpochs(random.nextInt(30));
-        setPlacement(List.of(0, 1, 2), IntStream.range(0, SHARD_COUNT).mapToObj(shard -> new ShardMove(shard, 2, 3, false)).toList());
+        setPlacement(
+                List.of(0, 1, 2),
+                IntStream.range(0, SHARD_COUNT)
+                        .mapToObj(shard -> new ShardMove(shard, 2, 3, false))
+                        .toList());
         job.receivers = StorageCluster.NODES;
     }
 
     private void setPlacement(List<Integer> nodeIndexes, List<ShardMove> moves) {
-        job.state.placement = StorageCluster.createPlacement(job.state.placement.version() + 1, SHARD_COUNT, nodeIndexes, moves);
+        job.state.placement =
+                StorageCluster.createPlacement(job.state.placement.version() + 1, SHARD_COUNT, nodeIndexes, moves);
     }
 
     private List<String> listSpillFiles() {
-        return cluster.disks.get(receiver).listFiles().stream().filter(name -> name.endsWith(".spill")).toList();
+        return cluster.disks.get(receiver).listFiles().stream()
+                .filter(name -> name.endsWith(".spill"))
+                .toList();
     }
 }

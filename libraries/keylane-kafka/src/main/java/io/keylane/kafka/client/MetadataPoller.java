@@ -29,6 +29,9 @@ final class MetadataPoller {
     private static final long RESPONSE_TIMEOUT_MILLIS = 1000;
     private static final long OUTAGE_TIMEOUT_MILLIS = 2000;
 
+    /** How long silent bootstrap servers delay a process's start while no cluster has a majority. */
+    private static final long SELECTION_TIMEOUT_MILLIS = 4000;
+
     private final BrokerConnections connections;
     private final ClusterContext context;
     private final BootstrapServers bootstrapServers;
@@ -130,13 +133,20 @@ final class MetadataPoller {
         Map<String, Long> countsById = bootstrapResponses.values().stream()
                 .collect(Collectors.groupingBy(ClusterContext::getClusterId, Collectors.counting()));
         long maxCount = countsById.values().stream().reduce(0L, Math::max);
-        if (maxCount == 0 || (2 * maxCount <= probesByNodeId.size() && !probesByNodeId.values().stream().allMatch(this::hasHadTimeToAnswer))) {
+        if (maxCount == 0
+                || (2 * maxCount <= probesByNodeId.size()
+                        && !probesByNodeId.values().stream()
+                                .allMatch(probe -> probe.hasCompletedCall()
+                                        || probe.isSilent(nowMillis, SELECTION_TIMEOUT_MILLIS)))) {
             return false;
         }
         countsById.values().removeIf(count -> count < maxCount);
         if (countsById.size() > 1) {
             if (!hasLoggedTie) {
-                LOGGER.warn("Waiting, because bootstrapServers={} reach several Kafka clusters equally: {}", bootstrapServers.formatAddresses(), countsById.keySet());
+                LOGGER.warn(
+                        "Waiting, because bootstrapServers={} reach several Kafka clusters equally: {}",
+                        bootstrapServers.formatAddresses(),
+                        countsById.keySet());
             }
             hasLoggedTie = true;
             return false;

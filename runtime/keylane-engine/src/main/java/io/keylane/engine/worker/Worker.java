@@ -112,7 +112,8 @@ public final class Worker implements MessageHandler {
                 job.listSources(KeyMovement.POSSIBLY_MOVED),
                 false,
                 job.listSequentialSources(),
-                job.boundaries(), job.getDestinationId());
+                job.boundaries(),
+                job.getDestinationId());
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);

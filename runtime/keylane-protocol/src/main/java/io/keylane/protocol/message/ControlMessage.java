@@ -110,7 +110,8 @@ public sealed interface ControlMessage extends Message {
                             .toList(),
                     hasHadAssignment,
                     sequentialSources,
-                    newBoundaries, destinationId);
+                    newBoundaries,
+                    destinationId);
         }
 
         public WorkerRegistration withAssignment() {
@@ -128,7 +129,8 @@ public sealed interface ControlMessage extends Message {
                     possiblyMovedSources,
                     true,
                     sequentialSources,
-                    boundaries, destinationId);
+                    boundaries,
+                    destinationId);
         }
     }
 

@@ -275,7 +275,9 @@ public final class WorkerRegistry {
                 return;
             }
             // A new leader learns the destination of an attempt's worker only from its registration.
-            hasConflict |= conflict != null || (other.registration == null && !session.getDestinationId().isEmpty());
+            hasConflict |= conflict != null
+                    || (other.registration == null
+                            && !session.getDestinationId().isEmpty());
         }
         if (!hasConflict && !canReadExchangeLog(session, job)) {
             refuseWorker(
@@ -296,12 +298,16 @@ public final class WorkerRegistry {
     /** The idle processes of a stopped or failed job give way to a new process with another version or destination. */
     private void refuseSupersededWorkers(WorkerSession successor, JobRecord job) {
         for (WorkerSession other : getAdmitted()) {
-            if (other.isKnownTo(job) && !other.isLeaving() && (!successor.hasSameGraph(other) || successor.hasOtherDestination(other))) {
+            if (other.isKnownTo(job)
+                    && !other.isLeaving()
+                    && (!successor.hasSameGraph(other) || successor.hasOtherDestination(other))) {
                 other.isAdmitted = false;
                 refuseWorker(
                         other,
-                        successor.hasSameGraph(other) ? describeOtherDestination(other, successor) : "Worker '%s' resumes job='%s' with another version. Restart this worker with that version"
-                                .formatted(successor.getName(), job.name()));
+                        successor.hasSameGraph(other)
+                                ? describeOtherDestination(other, successor)
+                                : "Worker '%s' resumes job='%s' with another version. Restart this worker with that version"
+                                        .formatted(successor.getName(), job.name()));
             }
         }
     }

@@ -82,7 +82,9 @@ public final class WorkerSession {
     }
 
     boolean hasOtherDestination(WorkerSession other) {
-        return !getDestinationId().isEmpty() && !other.getDestinationId().isEmpty() && !getDestinationId().equals(other.getDestinationId());
+        return !getDestinationId().isEmpty()
+                && !other.getDestinationId().isEmpty()
+                && !getDestinationId().equals(other.getDestinationId());
     }
 
     boolean hasSameGraph(WorkerSession other) {
