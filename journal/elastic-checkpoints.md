@@ -32,6 +32,17 @@ The protocol model was rerun with the first two changes: 10,000 seeds, 4.7 milli
 - The inbox did not count admitted bytes, so its limit never applied. 1,500 random seeds passed regardless, and a unit test found it.
 - Random runs find 14 of the 16 planted mistakes within 40 seeds. Early deletion of the log takes 20 s to show, and sources that run during the replay did not show in 68 seeds. Both have a scripted scenario.
 
+## First measurement
+
+The fraud job ran at 1,000 events/s for 30 s on 4 workers, one of which was paused for 0.5 s in each 2.5 s. All processes shared four cores of a machine with a load of 70 to 140 on 32 cores,
+so only the ratios are meaningful. The runs alternated, and all output was verified. No run without pauses was made.
+
+| Three runs each | `aligned` | `elastic` | Model with 6 workers and a pause of 0.3 s |
+|---|---|---|---|
+| Median partition's p99, ms | 887, 836, 787 | 529, 405, 425 | 420 and 187 |
+| Worst partition's p99, ms | 919, 909, 904 | 960, 796, 811 | 555 and 538 |
+| CPU seconds of all nodes | 82, 76, 78 | 78, 78, 73 | |
+
 ## Checks so far
 
 All ran with `elastic` forced, on four cores of an overloaded machine.
