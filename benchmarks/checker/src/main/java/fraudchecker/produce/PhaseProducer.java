@@ -12,6 +12,7 @@ import fraudchecker.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
@@ -32,11 +33,15 @@ public final class PhaseProducer {
     private final Phase phase;
     private final long rate;
     private final EventGenerator generator;
+    private final Map<String, Object> producerProperties = new HashMap<>();
 
     /** A {@code rate} of 0 sends as fast as possible. */
     public PhaseProducer(Topics topics, Workload workload, Phase phase, long rate) {
         if (rate < 0) {
             throw new IllegalArgumentException("--rate " + rate + " is negative");
+        }
+        if (rate > 0) {
+            producerProperties.put("linger.ms", 2);
         }
         this.topics = topics;
         this.workload = workload;
@@ -102,10 +107,15 @@ public final class PhaseProducer {
         return threadCount;
     }
 
+    PhaseProducer setProducerProperties(Map<String, String> properties) {
+        producerProperties.putAll(properties);
+        return this;
+    }
+
     /** Returns the largest lag behind the schedule, in microseconds. */
     private long sendEvents(Manifest manifest, int threadIndex, int threadCount) {
         long maxLagMicros = 0;
-        try (InputWriter writer = new InputWriter(topics, rate > 0 ? Map.of("linger.ms", 2) : Map.of())) {
+        try (InputWriter writer = new InputWriter(topics, producerProperties)) {
             for (long index = manifest.startIndex(); index < manifest.endIndex(); index++) {
                 byte[] key = Utf8.encodeText(generator.getCardId(index));
                 int partition = workload.computePartition(key);

@@ -7,6 +7,7 @@ import fraudchecker.workload.Workload;
 import fraudchecker.workload.WorkloadOptions;
 import java.io.FileInputStream;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class ProduceCommand implements Callable<Integer> {
     @Nullable
     String inputFile;
 
+    @Option(names = "--producer-set", description = "NAME=VALUE overrides a property of the generated events' producers.")
+    Map<String, String> producerProperties = new HashMap<>();
+
     @Option(names = "--topics-only", description = "Creates the topics and writes nothing.")
     boolean topicsOnly;
 
@@ -46,7 +50,7 @@ public final class ProduceCommand implements Callable<Integer> {
             return 0;
         }
         if (inputFile == null) {
-            Json.printLine(new PhaseProducer(topicOptions.getTopics(), workload, phase, rate).producePhase());
+            Json.printLine(new PhaseProducer(topicOptions.getTopics(), workload, phase, rate).setProducerProperties(producerProperties).producePhase());
             return 0;
         }
         try (InputStream input = inputFile.equals("-") ? System.in : new FileInputStream(inputFile)) {
