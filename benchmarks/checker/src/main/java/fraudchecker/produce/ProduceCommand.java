@@ -33,7 +33,9 @@ public final class ProduceCommand implements Callable<Integer> {
     @Nullable
     String inputFile;
 
-    @Option(names = "--producer-set", description = "NAME=VALUE overrides a property of the generated events' producers.")
+    @Option(
+            names = "--producer-set",
+            description = "NAME=VALUE overrides a property of the generated events' producers.")
     Map<String, String> producerProperties = new HashMap<>();
 
     @Option(names = "--topics-only", description = "Creates the topics and writes nothing.")
@@ -50,7 +52,9 @@ public final class ProduceCommand implements Callable<Integer> {
             return 0;
         }
         if (inputFile == null) {
-            Json.printLine(new PhaseProducer(topicOptions.getTopics(), workload, phase, rate).setProducerProperties(producerProperties).producePhase());
+            Json.printLine(new PhaseProducer(topicOptions.getTopics(), workload, phase, rate)
+                    .setProducerProperties(producerProperties)
+                    .producePhase());
             return 0;
         }
         try (InputStream input = inputFile.equals("-") ? System.in : new FileInputStream(inputFile)) {

@@ -24,7 +24,14 @@ final class InputLoad implements ScoreLatencies.Schedule {
             throws Exception {
         // A restarted broker deduplicates only the last batch of a producer, so earlier ones could be written twice.
         Checker.Run producer = checker.startCommand(
-                "produce", workload, "--phase", "measured", "--rate", Long.toString(eventsPerSecond), "--producer-set", "max.in.flight.requests.per.connection=1");
+                "produce",
+                workload,
+                "--phase",
+                "measured",
+                "--rate",
+                Long.toString(eventsPerSecond),
+                "--producer-set",
+                "max.in.flight.requests.per.connection=1");
         try (TopicAdmin admin = new TopicAdmin(topics)) {
             return new InputLoad(
                     producer, ManifestReader.waitForManifest(admin, topics, Phase.MEASURED, Duration.ofMinutes(2)));
