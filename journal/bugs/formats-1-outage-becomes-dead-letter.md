@@ -79,3 +79,19 @@ With a mapper that is not from `createMapperBuilder`, the unchecked exceptions a
 | `HistoryJob` | `PlannedFailure` |
 
 `TriageJob` stores a [refused locale](sinks-6-json-locale-round-trip.md) in each mode. To test the outage alone, its copy has `en-US` for `en-US-u-ca-gregory-x-foo`.
+
+## Responses that are bound from a tree or a buffer
+
+**Problem.** A deserializer bound a service's error response with `treeToValue`, and its valid record became a dead letter. Each parser without bytes of its own counted as the record's,
+also that of the buffer in a polymorphic response.
+
+**Fix.** `ParserOrigins` traces the failing parser to the record: a buffer by its root context, and a tree by the identity of its node among the trees that were read from the record.
+`context.readTreeAsValue` declares any tree part of the record, since Jackson reports most of its errors with the record's parser. Each parser costs two more small objects; not measured.
+
+**Rejected.** Counting no tree as the record's restarts the job at each invalid record of the common `parser.getCodec().treeToValue(parser.readValueAsTree(), ...)`.
+Comparing only mappers loses records if a job shares one between its format and its client.
+
+**Left.** A record's tree is not traced if it is copied, read again by a nested deserializer, or bound by an `ObjectReader` or a mapper that is not from `createMapperBuilder`. Its error restarts the job until it is declared.
+With a shared mapper, two responses still count as the record's: a bare scalar whose node Jackson shares with the record, such as `true`, and tokens that are replayed after the response's end, as for a `defaultImpl`.
+
+**Test.** `ServiceResponseTest`. Its four responses became dead letters before the fix.

@@ -3,8 +3,6 @@ package io.keylane.json;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.base.ParserBase;
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import io.keylane.api.function.InvalidRecordException;
@@ -45,10 +43,9 @@ final class ApplicationFailures {
                 && inputParser.hasToken(JsonToken.VALUE_NULL);
     }
 
-    /** The job's code may parse a service's response. A parser of buffered tokens is no {@link ParserBase}. */
+    /** The job's code may bind a service's response, from text, buffered tokens or a tree. */
     private static boolean readsOtherInput(@Nullable Object processor, @Nullable JsonParser inputParser) {
-        return processor instanceof JsonParserDelegate wrapper
-                ? readsOtherInput(wrapper.delegate(), inputParser)
-                : processor instanceof ParserBase && !processor.equals(inputParser);
+        return processor instanceof JsonParser parser
+                && (inputParser == null || !ParserOrigins.isDerivedFrom(parser, inputParser));
     }
 }

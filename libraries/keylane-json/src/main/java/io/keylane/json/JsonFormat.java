@@ -211,6 +211,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         try (JsonParser parser = storedFactory != null
                 ? storedFactory.createParser(reader.getArray(), offset, length)
                 : objectReader.createParser(reader.getArray(), offset, length)) {
+            ParserOrigins.startTracing(parser);
             try {
                 return objectReader.readValue(
                         storedFactory == null && check != null ? check.wrapParser(parser) : parser);

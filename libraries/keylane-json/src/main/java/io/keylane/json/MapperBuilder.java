@@ -14,7 +14,7 @@ final class MapperBuilder extends JsonMapper.Builder {
     private static final String EXPLICIT_ZONE_IDS = "keylane.explicit-zone-ids";
 
     MapperBuilder(JsonFactory factory) {
-        super(new JsonMapper(factory));
+        super(ParserOrigins.createMapper(factory));
         _mapper.enable(ZONE_IDS);
     }
 

@@ -103,7 +103,9 @@ final class StoredKeyNumbers {
         public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
             if (!isStoredKey(context)) {
                 try {
-                    return super.deserialize(parser, context);
+                    var tree = (JsonNode) super.deserialize(parser, context);
+                    ParserOrigins.registerTree(tree, parser);
+                    return tree;
                 } catch (NumberFormatException quotesValue) {
                     throw RefusedValueException.forType(parser, Number.class);
                 }
