@@ -21,6 +21,7 @@ The rejected options were not built.
 | Upgrades | An error only for a state with a field that the gateway's classes lack | Omitting that field; refusing all states, as an export does |
 
 The price of notices: a gateway that reaches the storage nodes but no coordinator of a running job answers 503, and none can start without a leader.
+See also [lookups-1](bugs/lookups-1-unbounded-staleness.md) and [lookups-2](bugs/lookups-2-missed-notice.md).
 
 ## What testing found
 

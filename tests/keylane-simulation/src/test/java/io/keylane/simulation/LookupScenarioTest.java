@@ -81,6 +81,29 @@ class LookupScenarioTest extends Scenario {
     }
 
     @Test
+    void failsWhilePartitionedWithOneReplica() {
+        startJob();
+        List<String> minority = List.of(LookupReader.NODE_NAME, "storage-0");
+        List<String> majority = cluster.getHosts().stream()
+                .map(Host::getName)
+                .filter(name -> !minority.contains(name))
+                .toList();
+        // No checkpoint completes during the pause, so the reader and storage-0 have the same last commit.
+        cluster.getWorkers().forEach(worker -> worker.setPaused(true));
+        cluster.getSimulation().runFor(Duration.ofMillis(200));
+        cluster.getNetwork().partition(minority, majority);
+        cluster.getWorkers().forEach(worker -> worker.setPaused(false));
+        runUntilNextCheckpoint();
+        runWithInput(LookupReader.MAX_STALENESS);
+        assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("only replica 'storage-0'");
+
+        cluster.getNetwork().healPartitions();
+        CheckpointId missed = cluster.getChecker().getCompleted();
+        runWithInput(Duration.ofSeconds(3));
+        assertThat(reader.runLookup().join()).map(KeyState::getCheckpoint).noneMatch(missed::isAfter);
+    }
+
+    @Test
     void failsWhileItCannotConfirmCheckpointsOfRunningJob() {
         startJob();
         cluster.getNetwork()

@@ -58,6 +58,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Sends bytes through the HTTP handlers to a client whose storage nodes have the count 7 for each key. */
 class GatewayHttpTest {
     private static final CheckpointId CHECKPOINT = new CheckpointId(1, 57);
+    private static final List<String> STORAGE_NODE_NAMES = List.of("storage-0", "storage-1", "storage-2");
     private static final String VALID_BODY = "{'operator':'card','keys':['4111'],'states':['profile']}";
 
     record Profile(long count) {}
@@ -102,12 +103,14 @@ class GatewayHttpTest {
 
     @BeforeEach
     void startGateway() throws IOException {
-        SimulatedNode storage = simulation.startNode("storage");
-        storage.getTransport().setHandler((sender, message) -> storage.getTransport()
-                .sendMessage(
-                        sender,
-                        new LookupResponse(((LookupRequest) message)
-                                .queries().stream().map(this::answerQuery).toList())));
+        for (String nodeName : STORAGE_NODE_NAMES) {
+            SimulatedNode storage = simulation.startNode(nodeName);
+            storage.getTransport().setHandler((sender, message) -> storage.getTransport()
+                    .sendMessage(
+                            sender,
+                            new LookupResponse(((LookupRequest) message)
+                                    .queries().stream().map(this::answerQuery).toList())));
+        }
         client = LookupClient.startClient(
                 simulation.startNode("gateway"), List.of(), "fraud", Duration.ofSeconds(1), Duration.ofSeconds(1));
         var tokens =
@@ -310,8 +313,11 @@ class GatewayHttpTest {
     }
 
     private void announceCatalog(int revision, StateCatalog catalog) {
-        var placement =
-                new Placement(revision, List.of(SimulatedNode.createEndpoint("storage")), new int[3], List.of());
+        var placement = new Placement(
+                revision,
+                STORAGE_NODE_NAMES.stream().map(SimulatedNode::createEndpoint).toList(),
+                new int[] {0, 1, 2},
+                List.of());
         client.handleMessage(
                 "leader",
                 new JobNotice(

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Subscribes to a job at the coordinators, and keeps its recent views. Without a leader no checkpoint completes, so the last
- * view stays usable.
+ * Subscribes to a job at the coordinators, and keeps its recent views. The last view outlives its leader, but
+ * may be outdated while {@link #isLeaderSilent}.
  *
  * <p>Thread ownership: the main loop, except {@link #getLatestView} and {@link #getNoticeAgeNanos}.
  */
@@ -114,6 +114,11 @@ final class JobFollower {
 
     long getNoticeAgeNanos() {
         return loop.getNanos() - noticeNanos;
+    }
+
+    /** Returns whether the last notice is too old to exclude that the job has continued behind a network partition. */
+    boolean isLeaderSilent() {
+        return getNoticeAgeNanos() >= maxStalenessNanos;
     }
 
     /** Returns the oldest view whose checkpoints a replica may still answer from. */

@@ -33,7 +33,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * shard's filters in memory, and to the next one if that refuses or is slow.
  *
  * <p>Invariant: a result is accepted only at a checkpoint that a leader has announced as the shard's commit. That notice has the
- * formats and expiry watermarks of exactly this checkpoint.
+ * formats and expiry watermarks of exactly this checkpoint. While the leader is silent, two of the three replicas must answer: no
+ * job continues without both.
  *
  * <p>Thread ownership: the main loop, on which results also complete. Any thread may call the methods that do not handle messages.
  */
@@ -78,7 +79,8 @@ public final class LookupClient implements MessageHandler {
     /**
      * Starts a client that receives all messages of {@code environment}.
      *
-     * @param maxStaleness how long a checkpoint may be read after the notice of a later one
+     * @param maxStaleness how long a checkpoint may be read after the notice of a later one, and from a single
+     *     replica after the last notice
      */
     public static LookupClient startClient(
             Environment environment,
@@ -194,7 +196,11 @@ public final class LookupClient implements MessageHandler {
             }
         }
         if (result.status() == KeyStatus.OK) {
-            tryAcceptResult(pending, key, result);
+            if (follower.isLeaderSilent() && follower.findView(key.shard, result.checkpoint()) != null) {
+                handleQuorumResult(pending, keyIndex, nodeName, result);
+            } else {
+                tryAcceptResult(pending, key, result);
+            }
         } else if (result.status() == KeyStatus.TOO_LARGE) {
             failLookup(
                     pending,
@@ -206,6 +212,24 @@ public final class LookupClient implements MessageHandler {
                     pending, Reason.OVERLOADED, "Lookups exceed storage.lookup-rate on node '%s'".formatted(nodeName));
         } else if (key.transmissionCount < Placement.REPLICA_COUNT) {
             sendQuery(pending, keyIndex);
+        }
+    }
+
+    /** Accepts the result of a second replica, unless another result has shown that a later checkpoint is complete. */
+    private void handleQuorumResult(PendingLookup pending, int keyIndex, String nodeName, KeyResult result) {
+        PendingKey key = pending.keys.get(keyIndex);
+        if (key.earlyResult != null) {
+            return;
+        }
+        if (key.unconfirmedNodeName == null) {
+            key.unconfirmedNodeName = nodeName;
+            hedgeBudget.recordRequest();
+            sendQuery(pending, keyIndex);
+        } else if (!key.unconfirmedNodeName.equals(nodeName)) {
+            if (key.responseCount < key.transmissionCount) {
+                hedgeBudget.refundHedge();
+            }
+            tryAcceptResult(pending, key, result);
         }
     }
 
@@ -281,6 +305,9 @@ public final class LookupClient implements MessageHandler {
         CheckpointId commit = follower.getLatestView().getCommit(key.shard);
         if (key.earlyResult != null) {
             return "no leading coordinator has confirmed checkpoint %s".formatted(key.earlyResult.checkpoint());
+        } else if (key.unconfirmedNodeName != null) {
+            return "no leading coordinator is reachable, and only replica '%s' of shard %d has answered; 2 are required"
+                    .formatted(key.unconfirmedNodeName, key.shard);
         } else if (key.floor.isAfter(commit)) {
             return "its shard is at checkpoint %s, before the requested %s".formatted(commit, key.floor);
         }

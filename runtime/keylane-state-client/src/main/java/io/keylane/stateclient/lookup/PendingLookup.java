@@ -23,6 +23,10 @@ final class PendingLookup {
         @Nullable
         KeyResult earlyResult;
 
+        /** The first replica that answered while the leader was silent. Another one completes the quorum. */
+        @Nullable
+        String unconfirmedNodeName;
+
         @Nullable
         KeyState state;
 
