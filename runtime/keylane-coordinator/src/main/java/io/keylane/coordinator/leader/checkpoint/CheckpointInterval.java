@@ -22,9 +22,6 @@ public final class CheckpointInterval {
     private static final long MIN_NANOS = Duration.ofMillis(30).toNanos();
     private static final long MAX_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** Longer phases indicate an overload or a slow sink, which more checkpoints would make worse. */
-    private static final long OVERLOAD_NANOS = Duration.ofMillis(300).toNanos();
-
     /** At least 30 s, so that periodic bursts of timers are always among the samples. */
     private static final int SAMPLE_COUNT = 1000;
 
@@ -73,9 +70,7 @@ public final class CheckpointInterval {
         }
         long[] sorted = recentNanos.stream().mapToLong(Long::longValue).sorted().toArray();
         long p99Nanos = sorted[Math.max(0, sorted.length - Math.max(MIN_SAMPLE_COUNT, sorted.length) / 100)];
-        long targetNanos = sorted[sorted.length / 2] > OVERLOAD_NANOS
-                ? settings.interval().toNanos()
-                : Math.max(MIN_NANOS, MAX_NANOS - EXCESS_FACTOR * Math.max(0, p99Nanos - TAIL_BUDGET_NANOS));
+        long targetNanos = Math.max(MIN_NANOS, MAX_NANOS - EXCESS_FACTOR * Math.max(0, p99Nanos - TAIL_BUDGET_NANOS));
         long maxIncreaseNanos = sorted.length < MIN_SAMPLE_COUNT ? MAX_DECREASE_NANOS : MAX_INCREASE_NANOS;
         intervalNanos += Math.max(-MAX_DECREASE_NANOS, Math.min(maxIncreaseNanos, targetNanos - intervalNanos));
     }

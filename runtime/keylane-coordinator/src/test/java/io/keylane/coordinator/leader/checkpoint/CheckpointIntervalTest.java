@@ -17,7 +17,7 @@ final class CheckpointIntervalTest {
             new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8, true, CheckpointMode.AUTO));
 
     @ParameterizedTest
-    @CsvSource({"10, 100", "100, 80", "150, 30", "400, 50"})
+    @CsvSource({"10, 100", "100, 80", "150, 30", "400, 30"})
     void followsRecentPhases(long phaseMillis, long expectedIntervalMillis) {
         recordCheckpoints(2000, 140);
         recordCheckpoints(2000, phaseMillis);
