@@ -46,6 +46,7 @@ final class ScriptedWorker implements MessageHandler {
     boolean hasSink = true;
     int taskCount = 2;
     List<StateSchema> schemas = List.of(createSchema("count", "long"));
+    long firstPartitionOffsetsPerEpoch = 10;
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
 
     List<String> alignedSources = List.of(SOURCE);
@@ -228,7 +229,7 @@ final class ScriptedWorker implements MessageHandler {
                 .filter(partition -> Arrays.stream(tasks).anyMatch(task -> task == partition.task()))
                 .map(AssignedPartition::position)
                 .map(start -> new SourcePosition(
-                        start.source(), start.partition(), start.identity(), 10 * epoch + start.partition(), watermark))
+                        start.source(), start.partition(), start.identity(), (start.partition() == 0 ? firstPartitionOffsetsPerEpoch : 10) * epoch + start.partition(), watermark))
                 .toList();
         return new EpochAcknowledgment(
                 epoch,

@@ -1,6 +1,7 @@
 package io.keylane.coordinator.health;
 
 import io.keylane.coordinator.state.StoredIncident;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The growing delay before a failed worker gets tasks again. It derives from replicated incidents alone. */
@@ -14,6 +15,9 @@ public final class Readmission {
 
     /** The same for a slow worker, whose detection delays more output. */
     private static final long SLOW_STABLE_MILLIS = 120_000;
+
+    /** The job's time that a handover costs: a gap of up to 3 s, and as much again for the caches. */
+    private static final long HANDOVER_COST_MILLIS = 6_000;
 
     private Readmission() {}
 
@@ -37,10 +41,22 @@ public final class Readmission {
 
     /** Returns the symptom of a worker whose delay after {@code incident} has not ended, or null. */
     public static @Nullable Symptom findDelay(StoredIncident incident, long nowMillis) {
-        long remainingMillis = incident.readmissionDelayMillis() - getAgeMillis(incident, nowMillis);
+        return describeDelay(incident.cause(), incident.readmissionDelayMillis() - getAgeMillis(incident, nowMillis));
+    }
+
+    /**
+     * Returns the symptom of the workers of {@code incidents} until their absence has cost as much CPU time as a handover of
+     * {@code memberCount} workers, and then null.
+     */
+    public static @Nullable Symptom findHandoverDelay(List<StoredIncident> incidents, int memberCount, long nowMillis) {
+        long absentMillis = incidents.stream().mapToLong(incident -> getAgeMillis(incident, nowMillis)).sum();
+        return describeDelay(StoredIncident.Cause.WORKER_SLOW, (memberCount * HANDOVER_COST_MILLIS - absentMillis) / incidents.size());
+    }
+
+    private static @Nullable Symptom describeDelay(StoredIncident.Cause cause, long remainingMillis) {
         return remainingMillis <= 0
                 ? null
-                : new Symptom(incident.cause(), "may rejoin in %d s".formatted((remainingMillis + 999) / 1000));
+                : new Symptom(cause, "may rejoin in %d s".formatted((remainingMillis + 999) / 1000));
     }
 
     /** A clock that was set back far must not extend a delay. */

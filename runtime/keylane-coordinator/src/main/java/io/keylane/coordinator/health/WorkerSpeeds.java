@@ -47,9 +47,14 @@ public final class WorkerSpeeds {
                 : null;
     }
 
+    /** Returns the symptom of a slow member whose exclusion would end the job's delay, or null. */
+    public @Nullable Symptom findStraggler(String workerName) {
+        return findOutlier(workerName, MAX_SPEED_RATIO);
+    }
+
     /**
-     * Returns the symptom of a member that is denied less CPU time than a slow one, but without which a job with a backlog
-     * would be faster; or null. The others must get the time that they ask for, and have cores to spare for its work.
+     * Returns the symptom of a member without which a job with a backlog would be faster, or null.
+     * Unless it is slow, the others must get the time that they ask for, and have cores to spare for its work.
      */
     public @Nullable Symptom findBottleneck(String workerName) {
         ProcessorSample sample = samples.get(workerName);
@@ -57,6 +62,9 @@ public final class WorkerSpeeds {
             return null;
         }
         double speedRatio = computeSpeed(sample) / computeMedian(WorkerSpeeds::computeSpeed);
+        if (findSymptom(workerName) != null) {
+            return findOutlier(workerName, MAX_BOTTLENECK_RATIO);
+        }
         double spareCores = samples.entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(workerName))
                 .map(Map.Entry::getValue)
@@ -64,11 +72,28 @@ public final class WorkerSpeeds {
                         && peer.usedCores() >= MIN_PEER_SPEED * (peer.usedCores() + peer.waitingThreads()))
                 .mapToDouble(peer -> peer.coreCount() - peer.usedCores())
                 .sum();
-        return speedRatio < MAX_BOTTLENECK_RATIO
+        return computeSpeed(sample) < MAX_BOTTLENECK_RATIO * findRemainingSpeed(MAX_BOTTLENECK_RATIO)
                         && sample.usedCores() < MAX_BOTTLENECK_RATIO * computeMedian(ProcessorSample::coreCount)
                         && spareCores > sample.usedCores() / MAX_BOTTLENECK_RATIO
                 ? describeSlowness(sample, speedRatio)
                 : null;
+    }
+
+    /** Returns the symptom of a slow member with less than {@code maxRatio} of the speed of each member that is not slow. */
+    private @Nullable Symptom findOutlier(String workerName, double maxRatio) {
+        ProcessorSample sample = samples.get(workerName);
+        Symptom symptom = findSymptom(workerName);
+        return sample != null && symptom != null && computeSpeed(sample) < maxRatio * findRemainingSpeed(MAX_SPEED_RATIO) ? symptom : null;
+    }
+
+    /** Returns the lowest speed that is at least {@code minRatio} of the median. After all exclusions, the job waits for that member. */
+    private double findRemainingSpeed(double minRatio) {
+        double minSpeed = minRatio * computeMedian(WorkerSpeeds::computeSpeed);
+        return samples.values().stream()
+                .mapToDouble(WorkerSpeeds::computeSpeed)
+                .filter(speed -> speed >= minSpeed)
+                .min()
+                .orElse(0);
     }
 
     private static Symptom describeSlowness(ProcessorSample sample, double speedRatio) {

@@ -165,7 +165,7 @@ final class AttemptScheduler {
         Attempt attempt = AttemptPlanner.planAttempt(
                 job,
                 registrations,
-                rescaling.load.getHistory(),
+                rescaling.load.getHistory(), exclusions.computeSpeeds(),
                 !exclusions.listIncidents(job).isEmpty(),
                 tracker::isAlignmentFinished);
         return new StartAttempt(

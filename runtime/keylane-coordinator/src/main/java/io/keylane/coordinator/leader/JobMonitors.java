@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -121,8 +122,10 @@ final class JobMonitors {
         if (job != null
                 && getMonitor(job.name())
                         .updateProgress(job, controller.getTracker(job).getVisibleEpoch(job))) {
-            controller.scheduler.exclusions.hasSourceBacklog =
-                    getMonitor(job.name()).hasSourceBacklog();
+            JobMonitor monitor = getMonitor(job.name());
+            Set<String> laggingWorkers = monitor.listLaggingWorkers();
+            controller.scheduler.exclusions.setBacklog(monitor.hasSourceBacklog(), laggingWorkers);
+            controller.scheduler.rescaling.load.setLaggingWorkers(laggingWorkers);
             StatusResponse status = reporter.createStatus(controller, assessShards(controller, job), true);
             if (!job.lifecycle().needsNewWorker() && !job.attempt().workers().isEmpty()) {
                 controller.incidents.recordNodeLosses(status);

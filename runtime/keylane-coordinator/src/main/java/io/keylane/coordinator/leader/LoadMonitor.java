@@ -6,6 +6,7 @@ import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.planning.LoadHistory;
 import io.keylane.coordinator.planning.LoadProfile;
 import io.keylane.coordinator.planning.TaskLayout;
+import io.keylane.coordinator.planning.WorkerPool;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.SourcePosition;
@@ -15,10 +16,12 @@ import io.keylane.protocol.message.ControlMessage.LoadReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Turns the load reports of one job into profiles, and decides when the load alone justifies a new attempt.
  *
  * <p>A change costs a gap and all caches. So the busiest task must have been saturated, and the new layout clearly
- * better, in each recent period. Each change that soon follows another doubles the wait for the next.
+ * better, in each recent period, or a hot partition must lag on a worker that it shares. Each change that soon follows another doubles the wait for the next.
  */
 final class LoadMonitor {
     private static final int MAX_BACKOFF_DOUBLING_COUNT = 5;
@@ -55,6 +58,11 @@ final class LoadMonitor {
     private int attemptPeriodCount;
     private int saturatedPeriodCount;
     private int doublingCount;
+    private Set<String> laggingWorkers = Set.of();
+
+    /** The workers that have had a backlog in each sample of this period. */
+    private final Set<String> periodLaggingWorkers = new HashSet<>();
+
     /** Once it is set, the history stays unchanged until the next attempt, whose layout it justifies. */
     private @Nullable String rebalanceCause;
 
@@ -90,6 +98,11 @@ final class LoadMonitor {
                 && workers.stream().allMatch(LoadMonitor::hasPeriodReports)) {
             finishPeriod(job);
         }
+    }
+
+    void setLaggingWorkers(Set<String> workerNames) {
+        laggingWorkers = workerNames;
+        periodLaggingWorkers.retainAll(workerNames);
     }
 
     /** Returns whether a worker with a cold JVM would delay the job. */
@@ -156,10 +169,12 @@ final class LoadMonitor {
         periodStartNanos = context.clock.getNanos();
         periodStartOffsets = offsets;
         addProfile(
-                LoadProfile.fromMeasurements(recordRates, offsetDeltas), utilizations, TaskLayout.fromAttempt(attempt));
+                LoadProfile.fromMeasurements(recordRates, offsetDeltas), utilizations, attempt);
+        periodLaggingWorkers.addAll(laggingWorkers);
     }
 
-    private void addProfile(LoadProfile profile, double[] utilizations, TaskLayout layout) {
+    private void addProfile(LoadProfile profile, double[] utilizations, Attempt attempt) {
+        TaskLayout layout = TaskLayout.fromAttempt(attempt);
         List<LoadProfile> profiles = Stream.concat(Stream.of(profile), history.profiles().stream())
                 .limit(settings.periodCount())
                 .toList();
@@ -170,15 +185,20 @@ final class LoadMonitor {
         if (++attemptPeriodCount > 2 * backoffPeriodCount) {
             doublingCount = 0;
         }
-        if (saturatedPeriodCount >= settings.periodCount()
-                && attemptPeriodCount >= backoffPeriodCount
-                && (hasBetterThreadLayout(busiestTask, layout)
-                        || history.isBetter(
-                                history.planLayout(
-                                        layout.keyGroupOwners().length, history.positions(), layout.taskCount()),
-                                layout))) {
+        boolean isSaturated = saturatedPeriodCount >= settings.periodCount();
+        if (attemptPeriodCount < backoffPeriodCount || (!isSaturated && periodLaggingWorkers.isEmpty())) {
+            return;
+        }
+        var pool = new WorkerPool(attempt.workers(), Map.of());
+        TaskLayout candidate = history.planLayout(layout.keyGroupOwners().length, history.positions(), pool);
+        String readerName = history.findRelievedReader(candidate, layout, pool);
+        if (readerName != null && periodLaggingWorkers.contains(readerName)) {
+            rebalanceCause = "a hot partition lags on worker '%s'".formatted(readerName);
+        } else if (isSaturated && (hasBetterThreadLayout(busiestTask, layout) || history.isBetter(candidate, layout))) {
             rebalanceCause =
                     "task %d was busy for %.0f%% of the time".formatted(busiestTask, 100 * utilizations[busiestTask]);
+        }
+        if (rebalanceCause != null) {
             doublingCount = Math.min(doublingCount + 1, MAX_BACKOFF_DOUBLING_COUNT);
         }
     }

@@ -24,7 +24,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -166,6 +168,14 @@ public final class JobMonitor {
     public boolean hasSourceBacklog() {
         return !samples.isEmpty()
                 && SpeedDiagnosis.hasSourceBacklog(samples.getLast().measurements());
+    }
+
+    /** Returns the workers whose own partitions have a backlog, which may be a small part of the job's input. */
+    public Set<String> listLaggingWorkers() {
+        return statisticsByWorker.entrySet().stream()
+                .filter(entry -> SpeedDiagnosis.hasSourceBacklog(entry.getValue().statistics().measurements()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     public List<GraphVertex> getGraph() {

@@ -101,6 +101,7 @@ public final class AttemptPlanner {
             JobRecord job,
             List<WorkerRegistration> workers,
             LoadHistory load,
+            Map<String, Double> workerSpeeds,
             boolean followsFailure,
             Predicate<String> isAlignmentFinished) {
         List<AssignedWorker> assignedWorkers = new ArrayList<>();
@@ -119,6 +120,7 @@ public final class AttemptPlanner {
                 .filter(entry -> entry.getValue().isMerged())
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(HashSet::new));
+        var pool = new WorkerPool(assignedWorkers, workerSpeeds);
         TaskLayout layout = followsFailure
                         && singleReaderSources.containsAll(job.attempt().listMergedSources())
                         && positions.size() == job.attempt().partitions().size()
@@ -126,10 +128,10 @@ public final class AttemptPlanner {
                                 .graphFingerprint()
                                 .equals(workers.get(0).graphFingerprint())
                 ? SurvivorLayout.planLayout(
-                        job.attempt(), assignedWorkers, positions, load.estimateKeyGroupLoads(keyGroupCount))
+                        job.attempt(), pool, positions, load.estimateProfile(keyGroupCount, positions))
                 : null;
         if (layout == null) {
-            layout = load.planLayout(keyGroupCount, positions, taskCount);
+            layout = load.planLayout(keyGroupCount, positions, pool);
         }
         workers.forEach(worker -> singleReaderSources.addAll(worker.sequentialSources()));
         return new Attempt(
@@ -183,7 +185,7 @@ public final class AttemptPlanner {
 
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
     public static Attempt planWarmUp(JobRecord job, WorkerRegistration worker) {
-        Attempt alone = planAttempt(job, List.of(worker), LoadHistory.EMPTY, false, source -> true);
+        Attempt alone = planAttempt(job, List.of(worker), LoadHistory.EMPTY, Map.of(), false, source -> true);
         int stride = 1 + job.attempt().getTaskCount() / worker.taskCount();
         List<AssignedPartition> share = IntStream.iterate(
                         0, index -> index < alone.partitions().size(), index -> index + stride)

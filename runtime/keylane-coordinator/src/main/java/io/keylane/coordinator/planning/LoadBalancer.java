@@ -1,7 +1,6 @@
 package io.keylane.coordinator.planning;
 
 import io.keylane.protocol.SourcePosition;
-import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves work from the busiest tasks of a layout to the least busy ones.
  *
- * <p>The unit of work is a bundle: a partition with the key groups whose keyed input it holds, as far as one task has
- * them. Moving a bundle adds no shuffle. A bundle is split only on the busiest task or around a hot key group, which
+ * <p>The unit of work is a {@link Bundle}, as far as one task has
+ * it. Moving a bundle adds no shuffle. A bundle is split only on the busiest task or around a hot key group, which
  * then keeps the partition only if that is hot too. At last, that partition moves to a task of its own: reading it costs
  * more than the shuffle, and one thread limits the hot key.
  *
@@ -28,18 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class LoadBalancer {
     /** A task within this factor of the mean load gives nothing away. */
     private static final double TOLERATED_LOAD_RATIO = 1.1;
-    /** A partition with this multiple of the mean is hot. */
-    private static final double HOT_PARTITION_RATIO = 2;
 
     /** Above this multiple of the mean load, a task does not read the partition of its own hot key group. */
     private static final double SEPARATE_READER_LOAD_RATIO = 2;
-
-    /** {@code partitions} are indexes into the attempt's partitions. */
-    private record Bundle(List<Integer> keyGroups, List<Integer> partitions) {
-        static Bundle createEmpty() {
-            return new Bundle(new ArrayList<>(), new ArrayList<>());
-        }
-    }
 
     /** Takes {@code part} out of {@code bundle}. */
     private record Move(Bundle bundle, Bundle part) {}
@@ -48,48 +38,41 @@ final class LoadBalancer {
     private final TaskLayout layout;
     private final double[] taskLoads;
     private final double meanTaskLoad;
-    private final double meanPartitionLoad;
+    private final int bundleCount;
     private final List<List<Bundle>> bundlesByTask = new ArrayList<>();
 
     private LoadBalancer(TaskLayout start, List<SourcePosition> positions, LoadProfile profile) {
         this.profile = profile;
-        layout = new TaskLayout(
-                start.taskCount(),
-                start.keyGroupOwners().clone(),
-                start.partitionReaders().clone());
+        layout = start.copyLayout();
         taskLoads = profile.computeTaskLoads(layout);
         meanTaskLoad = Arrays.stream(taskLoads).average().orElseThrow();
-        int bundleCount = TaskAssigner.countFirstSourcePartitions(positions);
-        meanPartitionLoad = Arrays.stream(profile.partitionLoads()).sum() / bundleCount;
+        bundleCount = TaskAssigner.countFirstSourcePartitions(positions);
 
         List<Map<Integer, Bundle>> bundles = Stream.<Map<Integer, Bundle>>generate(TreeMap::new)
                 .limit(layout.taskCount())
                 .toList();
-        for (int keyGroup = 0; keyGroup < layout.keyGroupOwners().length; keyGroup++) {
-            bundles.get(layout.keyGroupOwners()[keyGroup])
-                    .computeIfAbsent(keyGroup % bundleCount, unused -> Bundle.createEmpty())
-                    .keyGroups()
-                    .add(keyGroup);
-        }
-        // With one task per bundle, the even assignment names the bundle of each partition of each source.
-        List<AssignedPartition> partitions = TaskAssigner.assignPartitions(positions, bundleCount);
-        for (int index = 0; index < partitions.size(); index++) {
-            bundles.get(layout.partitionReaders()[index])
-                    .computeIfAbsent(partitions.get(index).task(), unused -> Bundle.createEmpty())
-                    .partitions()
-                    .add(index);
+        List<Bundle> wholeBundles = Bundle.listBundles(layout.keyGroupOwners().length, positions);
+        for (int bundleIndex = 0; bundleIndex < bundleCount; bundleIndex++) {
+            for (int keyGroup : wholeBundles.get(bundleIndex).keyGroups()) {
+                bundles.get(layout.keyGroupOwners()[keyGroup]).computeIfAbsent(bundleIndex, unused -> Bundle.createEmpty()).keyGroups().add(keyGroup);
+            }
+            for (int index : wholeBundles.get(bundleIndex).partitions()) {
+                bundles.get(layout.partitionReaders()[index]).computeIfAbsent(bundleIndex, unused -> Bundle.createEmpty()).partitions().add(index);
+            }
         }
         bundles.forEach(taskBundles -> bundlesByTask.add(new ArrayList<>(taskBundles.values())));
     }
 
-    static TaskLayout balanceLayout(TaskLayout start, List<SourcePosition> positions, LoadProfile profile) {
-        return new LoadBalancer(start, positions, profile).moveWork();
+    /** The work of {@code fixedTasks} does not change. */
+    static TaskLayout balanceLayout(TaskLayout start, List<SourcePosition> positions, LoadProfile profile, List<Integer> fixedTasks) {
+        return new LoadBalancer(start, positions, profile).moveWork(fixedTasks);
     }
 
-    private TaskLayout moveWork() {
+    private TaskLayout moveWork(List<Integer> fixedTasks) {
         Comparator<Integer> byLoad = Comparator.comparingDouble(task -> taskLoads[task]);
         List<Integer> openTasks =
                 IntStream.range(0, taskLoads.length).boxed().collect(Collectors.toCollection(ArrayList::new));
+        openTasks.removeAll(fixedTasks);
         int maxStepCount = taskLoads.length + layout.keyGroupOwners().length + layout.partitionReaders().length;
         for (int step = 0; step < maxStepCount && !openTasks.isEmpty(); step++) {
             Integer source = Collections.max(openTasks, byLoad);
@@ -97,7 +80,7 @@ final class LoadBalancer {
                 break;
             }
             int target = Collections.min(openTasks, byLoad);
-            Move move = findMove(source, target, openTasks.size() == taskLoads.length);
+            Move move = findMove(source, target, openTasks.size() + fixedTasks.size() == taskLoads.length);
             if (move == null) {
                 openTasks.remove(source);
             } else {
@@ -112,7 +95,7 @@ final class LoadBalancer {
         List<Bundle> bundles = bundlesByTask.get(source);
         List<Bundle> splittable = bundles.stream()
                 .filter(bundle -> !bundle.keyGroups().isEmpty())
-                .filter(bundle -> isBusiest || profile.keyGroupLoads()[findHeaviestKeyGroup(bundle)] > meanTaskLoad)
+                .filter(bundle -> isBusiest || profile.keyGroupLoads()[profile.findHeaviestKeyGroup(bundle)] > meanTaskLoad)
                 .toList();
         Move move = selectMove(bundles.stream().map(bundle -> new Move(bundle, bundle)), source, target);
         if (move == null) {
@@ -134,7 +117,7 @@ final class LoadBalancer {
                 .mapToInt(bundle -> bundle.keyGroups().size())
                 .sum();
         ToDoubleFunction<Move> higherLoad = move -> {
-            double load = computeLoad(move.part());
+            double load = profile.computeLoad(move.part());
             return Math.max(taskLoads[source] - load, taskLoads[target] + load);
         };
         return moves.filter(move -> move.part().keyGroups().size() < keyGroupCount)
@@ -144,9 +127,8 @@ final class LoadBalancer {
     }
 
     private Move splitOffColdPart(Bundle bundle) {
-        int heaviest = findHeaviestKeyGroup(bundle);
-        boolean isPartitionHot =
-                computeLoad(new Bundle(List.of(), bundle.partitions())) > HOT_PARTITION_RATIO * meanPartitionLoad;
+        int heaviest = profile.findHeaviestKeyGroup(bundle);
+        boolean isPartitionHot = profile.isPartitionHot(bundle, bundleCount);
         return new Move(
                 bundle,
                 new Bundle(
@@ -172,21 +154,8 @@ final class LoadBalancer {
         bundlesByTask.get(target).add(part);
         part.keyGroups().forEach(keyGroup -> layout.keyGroupOwners()[keyGroup] = target);
         part.partitions().forEach(index -> layout.partitionReaders()[index] = target);
-        taskLoads[source] -= computeLoad(part);
-        taskLoads[target] += computeLoad(part);
+        taskLoads[source] -= profile.computeLoad(part);
+        taskLoads[target] += profile.computeLoad(part);
     }
 
-    private int findHeaviestKeyGroup(Bundle bundle) {
-        return Collections.max(
-                bundle.keyGroups(), Comparator.comparingDouble(keyGroup -> profile.keyGroupLoads()[keyGroup]));
-    }
-
-    private double computeLoad(Bundle bundle) {
-        return bundle.keyGroups().stream()
-                        .mapToDouble(keyGroup -> profile.keyGroupLoads()[keyGroup])
-                        .sum()
-                + bundle.partitions().stream()
-                        .mapToDouble(index -> profile.partitionLoads()[index])
-                        .sum();
-    }
 }

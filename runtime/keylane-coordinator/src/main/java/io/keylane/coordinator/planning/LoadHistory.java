@@ -4,6 +4,7 @@ import io.keylane.protocol.SourcePosition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent load profiles of a job. A layout counts as better only if it would have been better in each of them.
@@ -14,22 +15,47 @@ import java.util.stream.IntStream;
 public record LoadHistory(List<SourcePosition> positions, List<LoadProfile> profiles, double minGain) {
     public static final LoadHistory EMPTY = new LoadHistory(List.of(), List.of(), 0);
 
-    /** Returns the even layout, unless one that follows the load is better. */
-    public TaskLayout planLayout(int keyGroupCount, List<SourcePosition> newPositions, int taskCount) {
-        TaskLayout even = TaskLayout.createEven(keyGroupCount, newPositions, taskCount);
+    /** Returns the even layout, unless a partition is hot or a layout that follows the load is better. */
+    public TaskLayout planLayout(int keyGroupCount, List<SourcePosition> newPositions, WorkerPool pool) {
+        TaskLayout even = TaskLayout.createEven(keyGroupCount, newPositions, pool.countTasks());
         if (profiles.isEmpty() || !hasSamePartitions(newPositions)) {
             return even;
         }
-        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, LoadProfile.computeMedian(profiles));
+        LoadProfile median = LoadProfile.computeMedian(profiles);
+        HotPartition hot = findHotPartition(keyGroupCount, pool);
+        if (hot != null) {
+            TaskLayout isolated = hot.isolatePartition(
+                    even, Bundle.listBundles(keyGroupCount, positions), pool, estimateProfile(keyGroupCount, positions));
+            if (isolated != null) {
+                return LoadBalancer.balanceLayout(
+                        isolated, positions, median, HotPartition.listTasks(hot.findReader(isolated, pool)));
+            }
+        }
+        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, median, List.of());
         return isBetter(balanced, even) ? balanced : even;
     }
 
-    /** Each load is positive, so that key groups without records are spread evenly too. */
-    double[] estimateKeyGroupLoads(int keyGroupCount) {
-        double[] rates = profiles.isEmpty()
-                ? new double[keyGroupCount]
-                : LoadProfile.computeMedian(profiles).keyGroupLoads();
-        return Arrays.stream(rates).map(rate -> rate + 1).toArray();
+    /** Returns the name of the worker that reads a hot partition, if only {@code candidate} isolates that partition; otherwise null. */
+    public @Nullable String findRelievedReader(TaskLayout candidate, TaskLayout current, WorkerPool pool) {
+        HotPartition hot = findHotPartition(current.keyGroupOwners().length, pool);
+        return hot != null && hot.isIsolated(candidate, pool) && !hot.isIsolated(current, pool)
+                ? hot.findReader(current, pool).endpoint().name()
+                : null;
+    }
+
+    /** Each load is positive, so that key groups and partitions without records are spread evenly too. */
+    LoadProfile estimateProfile(int keyGroupCount, List<SourcePosition> newPositions) {
+        LoadProfile median = profiles.isEmpty() || !hasSamePartitions(newPositions)
+                ? new LoadProfile(new double[keyGroupCount], new double[newPositions.size()])
+                : LoadProfile.computeMedian(profiles);
+        return LoadProfile.fromMeasurements(
+                Arrays.stream(median.keyGroupLoads()).map(load -> load + 1).toArray(),
+                Arrays.stream(median.partitionLoads()).mapToLong(load -> (long) load + 1).toArray());
+    }
+
+    private @Nullable HotPartition findHotPartition(int keyGroupCount, WorkerPool pool) {
+        return HotPartition.findPartition(
+                Bundle.listBundles(keyGroupCount, positions), LoadProfile.computeMedian(profiles), pool.workers().size());
     }
 
     public boolean isBetter(TaskLayout candidate, TaskLayout current) {

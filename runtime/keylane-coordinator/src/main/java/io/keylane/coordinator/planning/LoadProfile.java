@@ -1,6 +1,7 @@
 package io.keylane.coordinator.planning;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -14,6 +15,9 @@ import java.util.stream.IntStream;
 public record LoadProfile(double[] keyGroupLoads, double[] partitionLoads) {
     /** Reading and routing cost about half as much as the keyed operators (journal/rescaling.md). */
     private static final double SOURCE_COST_RATIO = 0.5;
+
+    /** A partition with this multiple of the mean is hot. */
+    private static final double HOT_PARTITION_RATIO = 2;
 
     /** Only the proportions of {@code offsetDeltas} count, because a source may have any unit of offsets. */
     public static LoadProfile fromMeasurements(double[] recordRates, long[] offsetDeltas) {
@@ -40,6 +44,28 @@ public record LoadProfile(double[] keyGroupLoads, double[] partitionLoads) {
                 .orElseThrow();
     }
 
+    int findHeaviestKeyGroup(Bundle bundle) {
+        return Collections.max(bundle.keyGroups(), Comparator.comparingDouble(keyGroup -> keyGroupLoads[keyGroup]));
+    }
+
+    boolean isPartitionHot(Bundle bundle, int bundleCount) {
+        return computeReadLoad(bundle) > HOT_PARTITION_RATIO * Arrays.stream(partitionLoads).sum() / bundleCount;
+    }
+
+    /** Returns whether the partition is hot, and one key group has most of its keyed load. */
+    boolean hasHotKeyGroup(Bundle bundle, int bundleCount) {
+        return isPartitionHot(bundle, bundleCount)
+                && 2 * keyGroupLoads[findHeaviestKeyGroup(bundle)] > computeLoad(bundle) - computeReadLoad(bundle);
+    }
+
+    double computeLoad(Bundle bundle) {
+        return bundle.keyGroups().stream().mapToDouble(keyGroup -> keyGroupLoads[keyGroup]).sum() + computeReadLoad(bundle);
+    }
+
+    double computeReadLoad(Bundle bundle) {
+        return bundle.partitions().stream().mapToDouble(index -> partitionLoads[index]).sum();
+    }
+
     double computeMaxLoad(TaskLayout layout) {
         return Arrays.stream(computeTaskLoads(layout)).max().orElseThrow();
     }
@@ -47,10 +73,10 @@ public record LoadProfile(double[] keyGroupLoads, double[] partitionLoads) {
     double[] computeTaskLoads(TaskLayout layout) {
         double[] loads = new double[layout.taskCount()];
         for (int keyGroup = 0; keyGroup < keyGroupLoads.length; keyGroup++) {
-            loads[layout.keyGroupOwners()[keyGroup]] += keyGroupLoads[keyGroup];
+if (layout.keyGroupOwners()[keyGroup] != TaskLayout.NO_TASK) { loads[layout.keyGroupOwners()[keyGroup]] += keyGroupLoads[keyGroup]; }
         }
         for (int index = 0; index < partitionLoads.length; index++) {
-            loads[layout.partitionReaders()[index]] += partitionLoads[index];
+if (layout.partitionReaders()[index] != TaskLayout.NO_TASK) { loads[layout.partitionReaders()[index]] += partitionLoads[index]; }
         }
         return loads;
     }

@@ -14,18 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The layout after a failure. Each surviving task keeps its key groups and partitions, and with them its cache. The work
- * of the other tasks goes to the least loaded survivors.
+ * of the other tasks goes to the least loaded survivors: a whole {@link Bundle} to one worker if that has the capacity, and otherwise by key group.
  */
 final class SurvivorLayout {
+    /** Admits a third partition on a worker with two. */
+    private static final double MAX_LOAD_RATIO = 1.5;
+
     private SurvivorLayout() {}
 
     /**
-     * Returns null unless each of {@code workers} had as many tasks in {@code previous}.
+     * Returns null unless each worker of {@code pool} had as many tasks in {@code previous}.
      *
      * @param positions the partitions of {@code previous}
      */
     static @Nullable TaskLayout planLayout(
-            Attempt previous, List<AssignedWorker> workers, List<SourcePosition> positions, double[] keyGroupLoads) {
+            Attempt previous, WorkerPool pool, List<SourcePosition> positions, LoadProfile profile) {
+        List<AssignedWorker> workers = pool.workers();
         int[] newTasks = mapTasks(previous, workers);
         if (newTasks == null) {
             return null;
@@ -33,20 +37,44 @@ final class SurvivorLayout {
         TaskLayout old = TaskLayout.fromAttempt(previous);
         int[] owners =
                 Arrays.stream(old.keyGroupOwners()).map(task -> newTasks[task]).toArray();
+        int[] readers = Arrays.stream(old.partitionReaders()).map(task -> newTasks[task]).toArray();
+        var layout = new TaskLayout(pool.countTasks(), owners, readers);
+        moveWholeBundles(layout, pool, positions, profile);
         int[] orphans = Arrays.stream(TaskAssigner.sortKeyGroups(owners.length, positions))
                 .filter(keyGroup -> owners[keyGroup] < 0)
                 .toArray();
         // Consecutive key groups have the same partition, so sorted tasks keep each partition on few workers.
-        int[] adopters = selectAdopters(workers, owners, orphans, keyGroupLoads);
+        int[] adopters = selectAdopters(workers, owners, orphans, profile.keyGroupLoads());
         Arrays.sort(adopters);
         for (int index = 0; index < orphans.length; index++) {
             owners[orphans[index]] = adopters[index];
         }
-        int[] readers = Arrays.stream(old.partitionReaders())
-                .map(task -> newTasks[task] >= 0 ? newTasks[task] : owners[findMiddleKeyGroup(old, orphans, task)])
-                .toArray();
-        return new TaskLayout(
-                workers.stream().mapToInt(worker -> worker.tasks().length).sum(), owners, readers);
+        for (int index = 0; index < readers.length; index++) {
+            if (readers[index] == TaskLayout.NO_TASK) {
+                readers[index] = owners[findMiddleKeyGroup(old, positions, old.partitionReaders()[index])];
+            }
+        }
+        return layout;
+    }
+
+    private static void moveWholeBundles(TaskLayout layout, WorkerPool pool, List<SourcePosition> positions, LoadProfile profile) {
+        List<Bundle> bundles = Bundle.listBundles(layout.keyGroupOwners().length, positions);
+        if (layout.keyGroupOwners().length % bundles.size() != 0) {
+            return;
+        }
+        var mover = new BundleMover(layout, pool, profile);
+        double meanTaskLoad = bundles.stream().mapToDouble(profile::computeLoad).sum() / layout.taskCount();
+        for (Bundle bundle : bundles) {
+            Bundle part = bundle.selectPart(layout, task -> task == TaskLayout.NO_TASK);
+            if (part.keyGroups().equals(bundle.keyGroups())) {
+                AssignedWorker worker = mover.selectWorker(part, pool.workers());
+                double maxLoad = MAX_LOAD_RATIO * meanTaskLoad * worker.tasks().length;
+                // No layout divides the load of a hot key group.
+                if (mover.computeLoad(worker) + profile.computeLoad(part) <= maxLoad || profile.hasHotKeyGroup(part, bundles.size())) {
+                    mover.moveBundle(part, worker);
+                }
+            }
+        }
     }
 
     /** Returns the new index of each previous task, or -1. A restarted worker counts as its predecessor. */
@@ -54,7 +82,7 @@ final class SurvivorLayout {
         Map<String, int[]> oldTasksByWorker = previous.workers().stream()
                 .collect(Collectors.toMap(worker -> worker.endpoint().name(), AssignedWorker::tasks));
         int[] newTasks = new int[previous.getTaskCount()];
-        Arrays.fill(newTasks, -1);
+        Arrays.fill(newTasks, TaskLayout.NO_TASK);
         for (AssignedWorker worker : workers) {
             int[] oldTasks = oldTasksByWorker.get(worker.endpoint().name());
             if (oldTasks == null || oldTasks.length != worker.tasks().length) {
@@ -94,8 +122,8 @@ final class SurvivorLayout {
         return adopters;
     }
 
-    private static int findMiddleKeyGroup(TaskLayout old, int[] orphans, int task) {
-        int[] keyGroups = Arrays.stream(orphans)
+    private static int findMiddleKeyGroup(TaskLayout old, List<SourcePosition> positions, int task) {
+        int[] keyGroups = Arrays.stream(TaskAssigner.sortKeyGroups(old.keyGroupOwners().length, positions))
                 .filter(keyGroup -> old.keyGroupOwners()[keyGroup] == task)
                 .toArray();
         return keyGroups[keyGroups.length / 2];

@@ -15,6 +15,9 @@ import java.util.Set;
  * @param partitionReaders the task of each source partition, in the order of the attempt's partitions
  */
 public record TaskLayout(int taskCount, int[] keyGroupOwners, int[] partitionReaders) {
+    /** Marks work that is not assigned yet, while a layout is planned. */
+    static final int NO_TASK = -1;
+
     public static TaskLayout fromAttempt(Attempt attempt) {
         return new TaskLayout(
                 attempt.getTaskCount(),
@@ -29,6 +32,10 @@ public record TaskLayout(int taskCount, int[] keyGroupOwners, int[] partitionRea
                 TaskAssigner.assignPartitions(positions, taskCount).stream()
                         .mapToInt(AssignedPartition::task)
                         .toArray());
+    }
+
+    TaskLayout copyLayout() {
+        return new TaskLayout(taskCount, keyGroupOwners.clone(), partitionReaders.clone());
     }
 
     /** The reader of the first partition of each of {@code mergedSources} also gets all others. */

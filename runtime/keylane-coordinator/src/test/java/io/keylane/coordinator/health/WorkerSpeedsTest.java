@@ -63,4 +63,20 @@ final class WorkerSpeedsTest {
         assertThat(speeds.findBottleneck("worker") != null).as(situation).isEqualTo(isBottleneck);
         assertThat(speeds.findBottleneck("peer-0")).isNull();
     }
+
+    @ParameterizedTest(name = "pausedFraction={0}")
+    @CsvSource({"0.78, false, false", "0.85, false, true", "0.95, true, true"})
+    void excludesSlowWorkerOnlyIfSlowestRemainingOneIsClearlyFaster(
+            double pausedFraction, boolean isStraggler, boolean isBottleneck) {
+        Map<String, ProcessorSample> samples = new HashMap<>();
+        samples.put("worker", new ProcessorSample(pausedFraction, 0.2, 0, 4));
+        for (double stolenShare : new double[] {0.1, 0.22, 0.29, 0.35, 0.42, 0.5, 0.58, 0.74}) {
+            samples.put("peer-" + stolenShare, new ProcessorSample(stolenShare, 1, 0, 4));
+        }
+        var speeds = new WorkerSpeeds(samples);
+
+        assertThat(speeds.findSymptom("worker")).isNotNull();
+        assertThat(speeds.findStraggler("worker") != null).isEqualTo(isStraggler);
+        assertThat(speeds.findBottleneck("worker") != null).isEqualTo(isBottleneck);
+    }
 }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.protocol.SourcePosition;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LoadBalancerTest {
     private static final int HOT_CARD_KEY_GROUP = 700;
@@ -21,7 +23,7 @@ final class LoadBalancerTest {
         LoadProfile profile = createProfile(keyGroupCount, partitionCount, 0.1);
         TaskLayout even = TaskLayout.createEven(keyGroupCount, positions, taskCount);
 
-        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, profile);
+        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, profile, List.of());
 
         int[] owners = balanced.keyGroupOwners();
         assertThat(Arrays.stream(owners).distinct()).hasSize(taskCount);
@@ -43,7 +45,7 @@ final class LoadBalancerTest {
         LoadProfile profile = createProfile(1024, 64, 0.05);
         TaskLayout even = TaskLayout.createEven(1024, positions, 8);
 
-        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, profile);
+        TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, profile, List.of());
 
         assertThat(countUnaligned(balanced)).isZero();
         double meanLoad =
@@ -61,8 +63,43 @@ final class LoadBalancerTest {
                 new LoadHistory(PlanningTest.createPositions(16), List.of(createProfile(1024, 16, 0.3)), 0.15);
 
         for (LoadHistory history : List.of(even, otherPartitions, LoadHistory.EMPTY)) {
-            assertThat(history.planLayout(1024, positions, 8).keyGroupOwners()).isEqualTo(expectedOwners);
+            assertThat(history.planLayout(1024, positions, createPool(8, 1)).keyGroupOwners()).isEqualTo(expectedOwners);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 49, 43})
+    void givesHotPartitionItsOwnWorker(int workerCount) {
+        List<SourcePosition> positions = PlanningTest.createPositions(100);
+        var history = new LoadHistory(positions, List.of(createProfile(1100, 100, 0.05)), 0.15);
+        WorkerPool pool = createPool(workerCount, 10);
+        TaskLayout even = TaskLayout.createEven(1100, positions, pool.countTasks());
+
+        TaskLayout layout = history.planLayout(1100, positions, pool);
+
+        int[] owners = layout.keyGroupOwners();
+        int reader = layout.partitionReaders()[HOT_CARD_KEY_GROUP % 100];
+        assertThat(Arrays.stream(owners).distinct()).hasSize(pool.countTasks());
+        assertThat(owners[HOT_CARD_KEY_GROUP]).isNotEqualTo(reader);
+        assertThat(owners).containsOnlyOnce(owners[HOT_CARD_KEY_GROUP]);
+        assertThat(Arrays.stream(layout.partitionReaders()).filter(task -> task / 10 == reader / 10)).hasSize(1);
+        assertThat(IntStream.range(0, 1100).filter(keyGroup -> owners[keyGroup] / 10 == reader / 10))
+                .hasSize(11)
+                .allMatch(keyGroup -> keyGroup % 100 == HOT_CARD_KEY_GROUP % 100);
+        assertThat(history.findRelievedReader(layout, even, pool)).isEqualTo("worker-0");
+        assertThat(history.findRelievedReader(layout, layout, pool)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,50,0", "100,6,0.05", "2,6,0.05"})
+    void isolatesNoPartitionWithoutDominantKeyGroup(int partitionCount, int workerCount, double hotShare) {
+        List<Bundle> bundles = Bundle.listBundles(1100, PlanningTest.createPositions(partitionCount));
+
+        assertThat(HotPartition.findPartition(bundles, createProfile(1100, partitionCount, hotShare), workerCount)).isNull();
+    }
+
+    private static WorkerPool createPool(int workerCount, int tasksPerWorker) {
+        return new WorkerPool(PlanningTest.createWorkers(0, workerCount, tasksPerWorker), Map.of());
     }
 
     /** Each event has two keys, of which the first selects the partition. One of each kind has {@code hotShare}. */

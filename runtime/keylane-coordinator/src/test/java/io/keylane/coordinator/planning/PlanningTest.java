@@ -77,15 +77,15 @@ final class PlanningTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1032,12,6", "1080,60,6", "1500,500,50", "1024,4,2"})
-    void keepsWorkOfSurvivorsAndSpreadsThatOfLostWorker(int keyGroupCount, int partitionCount, int workerCount) {
+    @CsvSource({"1032,12,6", "1080,60,6", "1500,500,50", "1024,4,2", "1100,100,50", "1026,6,6"})
+    void keepsWorkOfSurvivorsAndMovesPartitionsWithTheirKeyGroups(int keyGroupCount, int partitionCount, int workerCount) {
         List<SourcePosition> positions = createPositions(partitionCount);
         TaskLayout even = TaskLayout.createEven(keyGroupCount, positions, 10 * workerCount);
         Attempt previous = new Attempt(
                 1,
                 "",
                 true,
-                createWorkers(0, workerCount),
+                createWorkers(0, workerCount, 10),
                 even.keyGroupOwners(),
                 even.assignPartitions(positions, Set.of()),
                 workerCount,
@@ -97,13 +97,24 @@ final class PlanningTest {
 
         TaskLayout layout = SurvivorLayout.planLayout(
                 previous,
-                createWorkers(1, workerCount),
+                new WorkerPool(createWorkers(1, workerCount, 10), Map.of("worker-1", 0.5)),
                 positions,
-                LoadHistory.EMPTY.estimateKeyGroupLoads(keyGroupCount));
+                LoadHistory.EMPTY.estimateProfile(keyGroupCount, positions));
 
         assertSurvivorsKeep(even.keyGroupOwners(), layout.keyGroupOwners());
         assertSurvivorsKeep(even.partitionReaders(), layout.partitionReaders());
-        assertBalanced(Arrays.stream(layout.keyGroupOwners()), layout.taskCount(), 1);
+        int[] owners = layout.keyGroupOwners();
+        if (partitionCount == workerCount) {
+            // A second partition would double one worker's load.
+            assertBalanced(Arrays.stream(owners), layout.taskCount(), 1);
+            return;
+        }
+        int[] readers = layout.partitionReaders();
+        assertThat(IntStream.range(0, keyGroupCount)).allMatch(keyGroup -> owners[keyGroup] / 10 == readers[keyGroup % partitionCount] / 10);
+        if (workerCount > 2) {
+            assertThat(Arrays.stream(readers).filter(task -> task < 10)).as("partitions of the slow worker").hasSize(partitionCount / workerCount);
+            assertBalanced(Arrays.stream(readers).filter(task -> task >= 10).map(task -> task / 10 - 1), workerCount - 2, 1);
+        }
     }
 
     /** The tasks 0 to 9 are lost, so the others' indexes fall by 10. */
@@ -113,12 +124,12 @@ final class PlanningTest {
                         index -> oldTasks[index] < 10 ? newTasks[index] >= 0 : newTasks[index] == oldTasks[index] - 10);
     }
 
-    private static List<AssignedWorker> createWorkers(int firstIndex, int endIndex) {
+    static List<AssignedWorker> createWorkers(int firstIndex, int endIndex, int taskCount) {
         return IntStream.range(0, endIndex - firstIndex)
                 .mapToObj(index -> new AssignedWorker(
                         new NodeEndpoint("worker-" + (firstIndex + index), "", 0),
                         1,
-                        IntStream.range(10 * index, 10 * index + 10).toArray()))
+                        IntStream.range(taskCount * index, taskCount * (index + 1)).toArray()))
                 .toList();
     }
 

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,9 @@ public final class WorkerExclusions {
     private static final Duration PAUSE_MEMORY = Duration.ofSeconds(2);
 
     /** Whether the job was behind its input at the last sample. */
-    public boolean hasSourceBacklog;
+    private boolean hasSourceBacklog;
+
+    private Set<String> laggingWorkers = Set.of();
 
     private final LeaderContext context;
     private final WorkerRegistry workers;
@@ -60,6 +63,24 @@ public final class WorkerExclusions {
         this.workers = workers;
         this.storage = storage;
         this.outputDelay = new OutputDelay(context.clock);
+    }
+
+    /** {@code workerNames} are those whose own partitions have a backlog. */
+    public void setBacklog(boolean isJobBehind, Set<String> workerNames) {
+        hasSourceBacklog = isJobBehind;
+        laggingWorkers = workerNames;
+    }
+
+    /** Returns the speed of each worker that has reported a sample, by name. */
+    public Map<String, Double> computeSpeeds() {
+        Map<String, Double> speeds = new HashMap<>();
+        for (WorkerSession session : workers.getAdmitted()) {
+            ProcessorSample sample = session.health.findSample();
+            if (sample != null) {
+                speeds.put(session.getName(), WorkerSpeeds.computeSpeed(sample));
+            }
+        }
+        return speeds;
     }
 
     public void updateExclusions(JobRecord job, CheckpointTracker tracker) {
@@ -96,11 +117,12 @@ public final class WorkerExclusions {
                         session.health,
                         symptom,
                         confirmation,
-                        isDelayExplained ? null : speeds.findSymptom(session.getName()),
+                        isDelayExplained ? null : speeds.findStraggler(session.getName()),
                         elapsedNanos);
+                boolean isBehind = hasSourceBacklog || laggingWorkers.contains(session.getName());
                 Symptom bottleneck = confirmBottleneck(
                         session.health,
-                        hasSourceBacklog && !isDelayExplained ? speeds.findBottleneck(session.getName()) : null,
+                        isBehind && !isDelayExplained ? speeds.findBottleneck(session.getName()) : null,
                         elapsedNanos);
                 session.exclusion = session.exclusion == null ? bottleneck : session.exclusion;
             } else {
@@ -110,6 +132,7 @@ public final class WorkerExclusions {
                 }
             }
         }
+        waiting.addAll(deferReadmissions(job, sessions));
         long eligibleCount =
                 sessions.stream().filter(session -> session.exclusion == null).count();
         if (eligibleCount < Math.max(1, waiting.size())) {
@@ -197,6 +220,31 @@ public final class WorkerExclusions {
         return incident.cause() == StoredIncident.Cause.WORKER_SLOW
                 ? testSpeed(session, speeds.computeRequiredCores())
                 : null;
+    }
+
+    /** Excludes and returns the formerly slow workers that could rejoin, unless their capacity justifies a handover. */
+    private List<WorkerSession> deferReadmissions(JobRecord job, List<WorkerSession> sessions) {
+        List<WorkerSession> recovered = new ArrayList<>();
+        List<StoredIncident> incidents = new ArrayList<>();
+        int memberCount = 0;
+        for (WorkerSession session : sessions) {
+            if (session.exclusion == null && session.isMemberOf(job)) {
+                memberCount++;
+            } else if (session.exclusion == null) {
+                StoredIncident incident = context.state.getIncidents(job.name()).findOpenIncident(session.getName());
+                if (incident != null && incident.cause() == StoredIncident.Cause.WORKER_SLOW) {
+                    recovered.add(session);
+                    incidents.add(incident);
+                }
+            }
+        }
+        // They join an attempt that starts for another reason at no cost.
+        boolean isAttemptEnding = job.lifecycle().needsNewWorker() || memberCount < job.attempt().workers().size();
+        Symptom delay = isAttemptEnding || recovered.isEmpty()
+                ? null
+                : Readmission.findHandoverDelay(incidents, memberCount, context.environment.getEpochMillis());
+        recovered.forEach(session -> session.exclusion = delay);
+        return delay == null ? List.of() : recovered;
     }
 
     /** An idle process does not show its speed, so the worker has to measure it. */
