@@ -265,6 +265,10 @@ final class ChainedTask implements TaskInput {
             inputs.get(index - 1).addFinishedBytes(byteCount);
         }
 
+        /** The barriers of a chained job wait for records, so they cannot distinguish a stall from a slow task. It gets no buffer. */
+        @Override
+        public void setBufferLimit(int flowIndex, long byteCount) {}
+
         @Override
         public void setInputLimit(int flowIndex, long byteCount) {
             if (index > 0) {

@@ -47,6 +47,7 @@ public final class Exchange {
     private final List<PeerBuffer> buffers = new ArrayList<>();
     private final Map<Integer, PeerStream> streamsByWorkerIndex = new LinkedHashMap<>();
     private final ExchangeCredit credit;
+    private final CommitWait commitWait;
     private final EpochAligner sendAligner;
     private final TaskDelivery delivery;
 
@@ -64,6 +65,7 @@ public final class Exchange {
 
     /**
      * @param outputCreditBytes the credit with which each of {@code localTasks} starts, in each flow
+     * @param capacityBytes the {@link PendingBytes} that {@code localTasks} together may buffer during a stall
      * @param maxInitialRecordCount see {@link FlowController#computeInitialBytes}; a peer's first frame corrects its grants
      */
     public Exchange(
@@ -75,18 +77,24 @@ public final class Exchange {
             ExchangeSettings settings,
             int flowCount,
             long outputCreditBytes,
+            long capacityBytes,
             long maxInitialRecordCount,
             boolean isElastic) {
         this.loop = environment.getMainLoop();
         this.locations = new TaskLocations(assignment.workers());
         this.settings = settings;
         this.workerIndex = workerIndex;
+        commitWait = new CommitWait(loop);
         credit = new ExchangeCredit(
+                loop,
                 locations,
+                workerIndex,
                 localTasks,
                 flowCount,
                 outputCreditBytes,
+                capacityBytes,
                 maxInitialRecordCount,
+                commitWait::getNanos,
                 peerIndex -> flushInBatch(buffers.get(peerIndex)));
         long firstEpoch = assignment.parent().epoch() + 1;
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
@@ -141,6 +149,7 @@ public final class Exchange {
     /** Receives the committed epoch of each worker. */
     public void raiseCommittedEpochs(IntToLongFunction getCommittedEpoch) {
         if (inbox != null) {
+            commitWait.recordCommit(getCommittedEpoch.applyAsLong(workerIndex));
             inbox.raiseCommittedEpochs(getCommittedEpoch);
         }
     }
@@ -156,6 +165,11 @@ public final class Exchange {
         if (stream != null) {
             stream.handleFrame((ExchangeMessage.Frame) message);
         }
+    }
+
+    /** Sets how many unfinished {@link PendingBytes} a local task accepts from all workers during a stall. */
+    public void setBufferLimit(int localIndex, int flowIndex, long byteCount) {
+        credit.setBufferLimit(localIndex, flowIndex, byteCount);
     }
 
     /** Sends the worker {@code nodeName} the frames that it may lack. */
@@ -184,6 +198,7 @@ public final class Exchange {
     /** Stops all timers. No other method may be called afterwards. */
     public void close() {
         isClosed = true;
+        credit.close();
     }
 
     private void addPeer(Environment environment, ExchangeMessage.Sender sender, int peerIndex, int flowCount) {
@@ -205,6 +220,9 @@ public final class Exchange {
     private void receiveElement(int senderIndex, StreamElement element) {
         if (ring != null && (element.token() != null || ring.isLimiting())) {
             ring.receiveToken(senderIndex, element.token());
+        }
+        if (element.closesEpoch()) {
+            credit.recordBarrier(senderIndex);
         }
         element.chunks().forEach(chunk -> credit.recordReceivedChunk(senderIndex, chunk));
         credit.applyGrants(senderIndex, element.grants());
@@ -283,7 +301,9 @@ public final class Exchange {
 
         @Override
         public void handleBarrier(long epoch) {
-
+            if (inbox != null) {
+                commitWait.recordBarrier(epoch);
+            }
             flushBuffers(true);
             sentEpochBytes = 0;
         }

@@ -1,40 +1,76 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.engine.flow.BufferGrant;
 import io.keylane.engine.flow.FlowController;
+import io.keylane.engine.flow.InputBuffers;
 import io.keylane.engine.flow.InputWindows;
 import io.keylane.engine.flow.OutputCredits;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The flow control of one {@link Exchange}: the grants of the local tasks to all workers, and the credit of the local sources.
- * A chunk uses credit from when it is sent until its task has finished it.
+ * A chunk uses credit from when it is sent until its task has finished it. While a worker is stalled, senders may also use the tasks' buffers.
+ *
+ * <p>The grants of a stream element have one total per flow and task. After a new sample, the two numbers of each {@link BufferGrant} follow.
  *
  * <p>Thread ownership: the main loop.
  */
 final class ExchangeCredit {
+    /** The usable buffers grow with time, so exhausted credit is computed again at this interval. */
+    private static final long RETRY_NANOS = 20_000_000;
+
+    private final EventLoop loop;
     private final TaskLocations locations;
+    private final List<? extends ExchangeReceiver> localTasks;
     private final int localTaskCount;
+    private final LongSupplier getCommitWaitNanos;
     private final IntConsumer onGrantDue;
 
     /** By flow, and within it by local index. */
     private final List<InputWindows> windows;
 
     private final List<OutputCredits> creditsByFlow;
+    private final InputBuffers buffers;
+    private final StallMeter stalls;
 
-    /** {@code onGrantDue} receives the index of a worker that needs a frame with {@link #announceGrants} before the next barrier. */
+    /** The workers that lack the latest buffer grants. */
+    private final BitSet outdatedPeers = new BitSet();
+
+    /** What each local task was last told, in the order of {@code windows}. */
+    private final long[] usableBufferBytes;
+
+    private long stallNanos;
+    private long commitWaitNanos;
+    private boolean isRetryScheduled;
+    private boolean isClosed;
+
+    /**
+     * @param getCommitWaitNanos returns how long other workers hold this worker's records until they are committed
+     * @param onGrantDue receives the index of a worker that needs a frame with {@link #announceGrants} before the next barrier
+     */
     ExchangeCredit(
+            EventLoop loop,
             TaskLocations locations,
+            int workerIndex,
             List<? extends ExchangeReceiver> localTasks,
             int flowCount,
             long outputCreditBytes,
+            long capacityBytes,
             long maxInitialRecordCount,
+            LongSupplier getCommitWaitNanos,
             IntConsumer onGrantDue) {
+        this.loop = loop;
         this.locations = locations;
+        this.localTasks = localTasks;
+        this.getCommitWaitNanos = getCommitWaitNanos;
         this.localTaskCount = localTasks.size();
         this.onGrantDue = onGrantDue;
         int workerCount = locations.getWorkerCount();
@@ -42,12 +78,16 @@ final class ExchangeCredit {
         windows = Stream.generate(() -> new InputWindows(workerCount, initialBytes))
                 .limit((long) flowCount * localTaskCount)
                 .toList();
+        usableBufferBytes = new long[windows.size()];
+        buffers = new InputBuffers(windows, capacityBytes, loop.getNanos());
+        stalls = new StallMeter(workerCount, workerIndex, loop.getNanos());
         creditsByFlow = IntStream.range(0, flowCount)
                 .mapToObj(flowIndex -> new OutputCredits(
                         localTasks.size(),
                         locations.getTaskCount(),
                         initialBytes / workerCount,
                         outputCreditBytes,
+                        task -> stallNanos + (locations.getWorkerIndex(task) == workerIndex ? 0 : commitWaitNanos),
                         (localIndex, byteCount) -> localTasks.get(localIndex).grantOutputCredit(flowIndex, byteCount)))
                 .toList();
         adjustCredits();
@@ -67,6 +107,14 @@ final class ExchangeCredit {
         }
     }
 
+    void setBufferLimit(int localIndex, int flowIndex, long byteCount) {
+        buffers.setMaxBytes(flowIndex * localTaskCount + localIndex, byteCount);
+    }
+
+    void recordBarrier(int senderIndex) {
+        stalls.recordBarrier(senderIndex, loop.getNanos());
+    }
+
     void recordReceivedChunk(int senderIndex, RecordChunk chunk) {
         InputWindows window = getWindow(locations.getLocalIndex(chunk.task()), chunk.flowIndex());
         window.addReceivedBytes(senderIndex, PendingBytes.countChunk(chunk));
@@ -75,19 +123,38 @@ final class ExchangeCredit {
 
     /** Returns the grants for the next stream element to one worker. */
     long[] announceGrants(int peerIndex) {
-        return windows.stream()
-                .mapToLong(window -> window.announceGrant(peerIndex))
-                .toArray();
+        if (buffers.updateBuffers(loop.getNanos())) {
+            outdatedPeers.set(0, locations.getWorkerCount());
+        }
+        boolean hasBufferGrants = outdatedPeers.get(peerIndex);
+        outdatedPeers.clear(peerIndex);
+        int windowCount = windows.size();
+        long[] grants = new long[hasBufferGrants ? 3 * windowCount : windowCount];
+        for (int index = 0; index < windowCount; index++) {
+            grants[index] = windows.get(index).announceGrant(peerIndex);
+            if (hasBufferGrants) {
+                BufferGrant grant = windows.get(index).computeBufferGrant(peerIndex);
+                grants[windowCount + index] = grant.maxBytes();
+                grants[2 * windowCount + index] = grant.bytesPerSecond();
+            }
+        }
+        return grants;
     }
 
     void applyGrants(int peerIndex, long[] grants) {
-        int grantIndex = 0;
+        int windowCount = creditsByFlow.size() * locations.getTasks(peerIndex).length;
+        int index = 0;
         for (OutputCredits credits : creditsByFlow) {
             for (int task : locations.getTasks(peerIndex)) {
-                credits.setGrant(task, grants[grantIndex++]);
+                credits.setGrant(task, grants[index]);
+                if (grants.length > windowCount) {
+                    credits.setBufferGrant(
+                            task, new BufferGrant(grants[windowCount + index], grants[2 * windowCount + index]));
+                }
+                index++;
             }
-            credits.adjustCredits();
         }
+        adjustCredits();
     }
 
     /** {@link #adjustCredits} must follow the last chunk of a batch. */
@@ -101,11 +168,41 @@ final class ExchangeCredit {
     }
 
     void adjustCredits() {
-        creditsByFlow.forEach(OutputCredits::adjustCredits);
+        stallNanos = stalls.computeStallNanos(loop.getNanos());
+        commitWaitNanos = Math.min(StallMeter.MAX_STALL_NANOS, getCommitWaitNanos.getAsLong());
+        updateUsableBuffers();
+        for (OutputCredits credits : creditsByFlow) {
+            if (!credits.adjustCredits() && !isRetryScheduled) {
+                isRetryScheduled = true;
+                loop.schedule(RETRY_NANOS, this::retryAdjustment);
+            }
+        }
     }
 
     boolean isExhausted() {
         return creditsByFlow.stream().anyMatch(OutputCredits::isExhausted);
+    }
+
+    void close() {
+        isClosed = true;
+    }
+
+    /** Reports no change of less than a quarter. */
+    private void updateUsableBuffers() {
+        for (int index = 0; index < usableBufferBytes.length; index++) {
+            long byteCount = windows.get(index).computeWholeBuffer().computeUsableBytes(stallNanos);
+            if (Math.abs(byteCount - usableBufferBytes[index]) > usableBufferBytes[index] / 4) {
+                usableBufferBytes[index] = byteCount;
+                localTasks.get(index % localTaskCount).setUsableBuffer(index / localTaskCount, byteCount);
+            }
+        }
+    }
+
+    private void retryAdjustment() {
+        isRetryScheduled = false;
+        if (!isClosed) {
+            adjustCredits();
+        }
     }
 
     private InputWindows getWindow(int localIndex, int flowIndex) {

@@ -26,4 +26,7 @@ public interface ExchangeReceiver {
 
     /** Lets the task emit {@code byteCount} chunk bytes of one flow beyond its current credit, or fewer if it is negative. */
     void grantOutputCredit(int flowIndex, long byteCount);
+
+    /** Lets the task's own partitions of one flow exceed its limit by {@code byteCount}, as other senders may during a stall. */
+    default void setUsableBuffer(int flowIndex, long byteCount) {}
 }

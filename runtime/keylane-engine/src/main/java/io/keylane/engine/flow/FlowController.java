@@ -169,6 +169,12 @@ public final class FlowController {
         limitBytes = Math.min(boundBytes, growthLimitBytes);
     }
 
+    /** Returns the input that may queue up during a stall: at most {@code recordCount} records, whose effects fit one epoch. */
+    public long computeBufferLimit(long recordCount) {
+        return (long) Math.min(
+                epochBytes / effectBytesPerInputByte, Math.min(recordCount, provisionalRecordCount) * getMeanRecordBytes());
+    }
+
     private double computeQueueBytes(long recordCount) {
         return Math.max(MIN_QUEUE_BYTES / 2.0, recordCount * getMeanRecordBytes());
     }

@@ -26,6 +26,7 @@ public final class InputFlow {
     private long unfinishedBytes;
     private long unfinishedLocalBytes;
     private long finishedCount;
+    private long usableBufferBytes;
 
     private long burstFetchedBytes;
     private boolean hasMadeCalls;
@@ -127,9 +128,13 @@ public final class InputFlow {
         return unfinishedBytes > controller.getInitialBytes();
     }
 
+    public void setUsableBuffer(long byteCount) {
+        usableBufferBytes = byteCount;
+    }
+
     /** Returns how much the task's own sources or timers may add. */
     public long getFreeBytes() {
-        long limitBytes = controller.getLimitBytes();
+        long limitBytes = controller.getLimitBytes() + usableBufferBytes;
         long localShareBytes = limitBytes / LOCAL_SHARE_DIVISOR;
         // The share does not apply to a limit of a few records, which only a slow key or large values cause.
         return localShareBytes < FlowController.MIN_WINDOW_BYTES

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Divides the limit of one local task among the sending workers. A sender's window follows its share of the recent input,
  * and is at least an equal part, so the windows sum to less than twice the limit. Its grant is the total that it may
- * have sent in this attempt: its finished bytes plus its window.
+ * have sent in this attempt: its finished bytes plus its window. The task's buffer is divided in the same way.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -15,6 +15,8 @@ public final class InputWindows {
     private final long[] announcedGrants;
     private final RecentShares shares;
     private long limitBytes;
+    private long capacityBytes;
+    private long bytesPerSecond;
 
     public InputWindows(int workerCount, long initialBytes) {
         receivedBytes = new long[workerCount];
@@ -27,6 +29,26 @@ public final class InputWindows {
 
     public void setLimit(long byteCount) {
         limitBytes = byteCount;
+    }
+
+    /** {@code byteCount} is the sum of the limit and the buffer. */
+    void setCapacity(long byteCount, long finishedBytesPerSecond) {
+        capacityBytes = byteCount;
+        bytesPerSecond = finishedBytesPerSecond;
+    }
+
+    long sumFinishedBytes() {
+        return Arrays.stream(finishedBytes).sum();
+    }
+
+    public BufferGrant computeWholeBuffer() {
+        return new BufferGrant(Math.max(0, capacityBytes - limitBytes), bytesPerSecond);
+    }
+
+    public BufferGrant computeBufferGrant(int senderIndex) {
+        return new BufferGrant(
+                computePart(senderIndex, computeWholeBuffer().maxBytes()),
+                computePart(senderIndex, bytesPerSecond));
     }
 
     public void addReceivedBytes(int senderIndex, long byteCount) {
@@ -55,7 +77,10 @@ public final class InputWindows {
     }
 
     private long computeWindowBytes(int senderIndex) {
-        return Math.max(Math.max(1, limitBytes / receivedBytes.length), (long)
-                (limitBytes * shares.computeShare(senderIndex, 0)));
+        return Math.max(1, computePart(senderIndex, limitBytes));
+    }
+
+    private long computePart(int senderIndex, long total) {
+        return Math.max(total / receivedBytes.length, (long) (total * shares.computeShare(senderIndex, 0)));
     }
 }

@@ -2,6 +2,7 @@ package io.keylane.engine.flow;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntToLongFunction;
 
 /**
  * Turns the grants of all tasks into credit for the local sources. A record's receiver is unknown until it has been read,
@@ -20,6 +21,7 @@ public final class OutputCredits {
     private final long maxCreditBytes;
     private final long[] sentBytes;
     private final long[] grants;
+    private final BufferGrant[] bufferGrants;
     private final RecentShares shares;
 
     /** The credit of each local task, including the chunks that it has emitted and that have not arrived here. */
@@ -29,18 +31,26 @@ public final class OutputCredits {
     private final BitSet senders = new BitSet();
 
     private final RecentShares senderShares;
+    private final IntToLongFunction getWaitNanos;
 
-    /** Each local task starts with {@code maxCreditBytes}. */
+    /**
+     * Each local task starts with {@code maxCreditBytes}.
+     *
+     * @param getWaitNanos maps a task to the wait for which its {@link BufferGrant} may be used
+     */
     public OutputCredits(
-            int localTaskCount, int taskCount, long initialGrantBytes, long maxCreditBytes, Listener listener) {
+            int localTaskCount, int taskCount, long initialGrantBytes, long maxCreditBytes, IntToLongFunction getWaitNanos, Listener listener) {
+        this.getWaitNanos = getWaitNanos;
         this.listener = listener;
         this.maxCreditBytes = maxCreditBytes;
         sentBytes = new long[taskCount];
         grants = new long[taskCount];
+        bufferGrants = new BufferGrant[taskCount];
         shares = new RecentShares(taskCount);
         senderShares = new RecentShares(localTaskCount);
         creditBytes = new long[localTaskCount];
         Arrays.fill(grants, initialGrantBytes);
+        Arrays.fill(bufferGrants, BufferGrant.NONE);
         Arrays.fill(creditBytes, maxCreditBytes);
     }
 
@@ -60,16 +70,20 @@ public final class OutputCredits {
         grants[receivingTask] = totalBytes;
     }
 
-    /** Returns the unused part of one task's grant, which is negative if that is exceeded. */
+    public void setBufferGrant(int receivingTask, BufferGrant grant) {
+        bufferGrants[receivingTask] = grant;
+    }
+
+    /** Returns the unused part of one task's grants, which is negative if they are exceeded. */
     public long getFreeBytes(int receivingTask) {
-        return grants[receivingTask] - sentBytes[receivingTask];
+        return grants[receivingTask] + bufferGrants[receivingTask].computeUsableBytes(getWaitNanos.applyAsLong(receivingTask)) - sentBytes[receivingTask];
     }
 
     /**
      * Corrects each credit that is off by a factor of 2. A task gets its recent share, and at least an equal part. Unless a
-     * grant is exceeded, there is credit for one record.
+     * grant is exceeded, there is credit for one record, and the result is true.
      */
-    public void adjustCredits() {
+    public boolean adjustCredits() {
         long totalBytes = computeTotalCredit();
         int senderCount = senders.cardinality();
         for (int localIndex = 0; localIndex < creditBytes.length; localIndex++) {
@@ -82,6 +96,7 @@ public final class OutputCredits {
                 listener.grantCredit(localIndex, changeBytes);
             }
         }
+        return totalBytes >= 0;
     }
 
     private long computeTotalCredit() {

@@ -15,6 +15,7 @@ final class InputLimits {
 
     private final InputFlow.CreditConsumer creditConsumer;
     private final long[] reportedLimitBytes;
+    private final long[] reportedBufferBytes;
     private final ReadSlots readSlots;
 
     InputLimits(TaskComponents parts) {
@@ -23,6 +24,7 @@ final class InputLimits {
 
         creditConsumer = parts.listener::returnInputCredit;
         reportedLimitBytes = new long[parts.flows.getSourceFlowCount()];
+        reportedBufferBytes = new long[reportedLimitBytes.length];
     }
 
     /** Returns whether any limit has risen. */
@@ -47,18 +49,20 @@ final class InputLimits {
             controller.setMayHaveSlowKey(
                     flow != parts.flows.getTimerFlow() && flow.hasMadeCalls() && parts.executor.getBlockedCount() > 0);
             controller.setProvisionalLimit(parts.keyMonitor.computeProvisionalRecordLimit(flowIndex));
+            long replayLimit = parts.overloads.computeRecordLimit(flowIndex);
+            long slowRecordLimit = Math.min(
+                    parts.keyMonitor.computeRecordLimit(flowIndex), flow.hasMadeCalls() ? callLimit : Long.MAX_VALUE);
             // Timers precede the sources, and so may claim the whole thread.
             flow.finishRound(
                     durationNanos,
                     finishedBytes / (flow == parts.flows.getTimerFlow() ? 1 : parts.flows.getSourceFlowCount()),
                     addedEpochBytes,
-                    parts.overloads.computeRecordLimit(flowIndex),
-                    Math.min(
-                            parts.keyMonitor.computeRecordLimit(flowIndex),
-                            flow.hasMadeCalls() ? Math.min(callLimit, readLimit) : readLimit),
+                    replayLimit,
+                    Math.min(slowRecordLimit, readLimit),
                     nowNanos);
             if (flowIndex < parts.flows.getSourceFlowCount()) {
                 reportChanges(flow);
+                reportBufferLimit(flowIndex, controller.computeBufferLimit(Math.min(replayLimit, slowRecordLimit)));
             }
 
             hasHigherLimit |= controller.getLimitBytes() > oldLimitBytes;
@@ -73,6 +77,15 @@ final class InputLimits {
             finishedCount += flow.hasMadeCalls() ? flow.getRoundFinishedCount() : 0;
         }
         return parts.services.getCalls().updateRecordLimit(finishedCount, parts.limits.drainTimeNanos());
+    }
+
+    /** Rounds down to a power of 2, so that few rounds report a change. */
+    private void reportBufferLimit(int flowIndex, long byteCount) {
+        long roundedBytes = Long.highestOneBit(byteCount);
+        if (roundedBytes != reportedBufferBytes[flowIndex]) {
+            reportedBufferBytes[flowIndex] = roundedBytes;
+            parts.listener.setBufferLimit(flowIndex, roundedBytes);
+        }
     }
 
     /** Reports nothing that lets senders continue while the task is paused, and no change of less than an eighth. */

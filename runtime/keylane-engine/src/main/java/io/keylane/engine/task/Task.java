@@ -119,6 +119,14 @@ public final class Task implements TaskInput, ExchangeReceiver {
         }
     }
 
+    @Override
+    public void setUsableBuffer(int flowIndex, long byteCount) {
+        parts.flows.getFlow(flowIndex).setUsableBuffer(byteCount);
+        if (parts.polling.mayHaveRecords()) {
+            scheduleRound();
+        }
+    }
+
     /** See {@link ChainedOutput#recordJobOutput}. */
     public void recordJobOutput(long inputBytes, long outputBytes) {
         if (parts.chainedOutput != null) {

@@ -24,6 +24,9 @@ public interface TaskListener {
     /** Announces how many unfinished {@link PendingBytes} of one flow all workers together may have at the task. */
     void setInputLimit(int flowIndex, long byteCount);
 
+    /** Announces how far a stall may raise that limit: the input whose effects, slow keys and external calls stay within their bounds. */
+    void setBufferLimit(int flowIndex, long byteCount);
+
     /** Hands over the next epoch, which has drained. The worker stages its segments. */
     void acknowledgeEpoch(TaskCheckpoint checkpoint);
 

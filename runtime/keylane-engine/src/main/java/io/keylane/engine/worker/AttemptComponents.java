@@ -104,6 +104,7 @@ final class AttemptComponents {
                     settings.exchange(),
                     InputFlows.countSourceFlows(context.job().graphs().get(0)),
                     outputCreditBytes,
+                    taskCount * settings.taskLimits().pendingRecordBytes(),
                     context.replayMarks().computeInitialRecordCount(context.effectBudget()),
                     isElastic));
         }

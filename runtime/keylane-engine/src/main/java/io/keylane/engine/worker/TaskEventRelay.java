@@ -57,6 +57,11 @@ final class TaskEventRelay implements TaskListener {
     }
 
     @Override
+    public void setBufferLimit(int flowIndex, long byteCount) {
+        executeUnlessClosed(() -> getExchange().setBufferLimit(localIndex, flowIndex, byteCount));
+    }
+
+    @Override
     public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
         attempt.getPhases().recordStep(PhaseRecorder.Step.DRAINED, checkpoint.epoch());
         byte[] loggedChunks = log == null ? new byte[0] : log.takeEpoch();

@@ -84,6 +84,11 @@ final class TaskHandle {
             }
 
             @Override
+            public void setUsableBuffer(int flowIndex, long byteCount) {
+                callTask(target -> target.getReceiver(exchangeIndex).setUsableBuffer(flowIndex, byteCount), false);
+            }
+
+            @Override
             public void grantOutputCredit(int flowIndex, long byteCount) {
                 callTask(target -> target.getReceiver(exchangeIndex).grantOutputCredit(flowIndex, byteCount), false);
             }

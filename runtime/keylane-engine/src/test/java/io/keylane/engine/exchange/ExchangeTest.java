@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ExchangeTest {
+    private static final int CAPACITY_BYTES = 200_000;
     private static final int CHUNK_BYTES = PendingBytes.RECORD_OVERHEAD_BYTES + 16;
     private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
 
@@ -129,6 +130,53 @@ class ExchangeTest {
         tasks.get(1).finishChunks();
         cluster.runFor(SETTLE_TIME);
         assertThat(sender.creditBytes).isEqualTo(10 * CHUNK_BYTES);
+    }
+
+    @Test
+    void usesNoBufferOfSlowTaskWhoseBarriersArePunctual() {
+        assertThat(countAcceptedChunks(Long.MAX_VALUE, false, 100)).isBetween(10, 12);
+    }
+
+    @Test
+    void keepsCreditWhileReceiverIsStalledForOneSecond() {
+        assertThat(countAcceptedChunks(Long.MAX_VALUE, true, 100)).isEqualTo(100);
+    }
+
+    @Test
+    void boundsBufferByWorkerCapacity() {
+        assertThat(countAcceptedChunks(Long.MAX_VALUE, true, 1000) * CHUNK_BYTES)
+                .isBetween(CAPACITY_BYTES - CHUNK_BYTES, CAPACITY_BYTES + CHUNK_BYTES);
+    }
+
+    @Test
+    void boundsBufferByBufferLimitOfTask() {
+        assertThat(countAcceptedChunks(30 * CHUNK_BYTES, true, 100)).isBetween(30, 31);
+    }
+
+    /** Offers one chunk per 10 ms, and returns how many get credit in the {@code stepCount} steps after the receiver's last progress. */
+    private int countAcceptedChunks(long bufferLimitBytes, boolean isStalled, int stepCount) {
+        startWorkers(2, 1, 1 << 20);
+        FakeTask sender = tasks.get(0);
+        FakeTask receiver = tasks.get(1);
+        tasks.forEach(task -> task.exchange.setInputLimit(0, 0, 10 * CHUNK_BYTES));
+        receiver.exchange.setBufferLimit(0, 0, bufferLimitBytes);
+        int acceptedCount = 0;
+        for (int step = -100; step < stepCount; step++) {
+            if (sender.creditBytes > 0) {
+                sender.emitChunk(receiver, sender.eventTime + 1);
+                acceptedCount += step >= 0 ? 1 : 0;
+            }
+            sender.emitWatermark(sender.eventTime, true);
+            if (step < 0 || !isStalled) {
+                receiver.emitWatermark(NO_WATERMARK_INPUT, true);
+            }
+            cluster.runFor(Duration.ofMillis(5));
+            if (step < 0) {
+                receiver.finishChunks();
+            }
+            cluster.runFor(Duration.ofMillis(5));
+        }
+        return acceptedCount;
     }
 
     @Test
@@ -234,7 +282,7 @@ class ExchangeTest {
             }
             SimulatedNode node = cluster.startNode("worker-" + workerIndex);
             var exchange = new Exchange(
-                    node, assignment, workerIndex, 0, localTasks, settings, 1, budgetBytes, Long.MAX_VALUE, false);
+                    node, assignment, workerIndex, 0, localTasks, settings, 1, budgetBytes, CAPACITY_BYTES, Long.MAX_VALUE, false);
             node.getTransport().setHandler(new MessageHandler() {
                 @Override
                 public void handleMessage(String senderName, Message message) {

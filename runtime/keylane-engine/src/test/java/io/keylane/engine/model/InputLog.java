@@ -97,8 +97,12 @@ public final class InputLog<T> implements Source<T> {
     /** Returns the number of offsets after the records that readers have emitted last. */
     public long countUnreadOffsets() {
         return IntStream.range(0, partitions.size())
-                .mapToLong(partition -> getEndOffset(partition) - readOffsets[partition])
+                .mapToLong(this::countUnreadOffsets)
                 .sum();
+    }
+
+    public long countUnreadOffsets(int partition) {
+        return getEndOffset(partition) - readOffsets[partition];
     }
 
     @Override

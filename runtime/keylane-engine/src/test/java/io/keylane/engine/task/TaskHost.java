@@ -123,6 +123,9 @@ final class TaskHost {
         public void setInputLimit(int flowIndex, long byteCount) {}
 
         @Override
+        public void setBufferLimit(int flowIndex, long byteCount) {}
+
+        @Override
         public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
             durableChannel.send(() -> client.runUnlessClosed(() -> {
                 assertThat(checkpoint.epoch()).as("acknowledged epoch").isEqualTo(++acknowledgedEpoch);

@@ -2,10 +2,12 @@ package io.keylane.protocol.testing;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ public final class SimulatedCluster {
     private long eventCount;
     private long traceHash;
     private long maxActionDelayNanos = 20_000;
+    private @Nullable SimulatedLoop runningLoop;
 
     public SimulatedCluster(long seed) {
         this.seed = seed;
@@ -96,6 +99,15 @@ public final class SimulatedCluster {
         events.add(new Event(timeNanos, nextSequenceNumber++, action));
     }
 
+    /**
+     * Makes the calling action take time: its loop's clock advances, and its loop's next action waits. Other loops see its effects at once.
+     *
+     * @param computeEndNanos maps the time since the start that the action has reached to a later one
+     */
+    public void extendRunningAction(LongUnaryOperator computeEndNanos) {
+        Objects.requireNonNull(runningLoop).extendAction(computeEndNanos);
+    }
+
     public void runFor(Duration duration) {
         tryRunUntil(() -> false, duration);
     }
@@ -123,6 +135,10 @@ public final class SimulatedCluster {
             event.action().run();
         }
         return true;
+    }
+
+    void setRunningLoop(SimulatedLoop loop) {
+        runningLoop = loop;
     }
 
     /** Returns whether the last process of {@code name} has ended while its machine still answers. */

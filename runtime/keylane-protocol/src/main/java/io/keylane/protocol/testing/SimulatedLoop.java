@@ -2,6 +2,7 @@ package io.keylane.protocol.testing;
 
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.function.LongUnaryOperator;
 
 /** A FIFO queue of actions. Each runs after a random delay, during which other loops run. */
 final class SimulatedLoop implements EventLoop {
@@ -23,6 +24,9 @@ final class SimulatedLoop implements EventLoop {
     private boolean isWakeUpScheduled;
     private boolean isShutDown;
 
+    /** The cluster's time at which the last action that consumed CPU time ends. */
+    private long busyUntilNanos;
+
     SimulatedLoop(SimulatedCluster cluster, SimulatedNode node, String name) {
         this.name = name;
         this.cluster = cluster;
@@ -31,7 +35,7 @@ final class SimulatedLoop implements EventLoop {
 
     @Override
     public long getNanos() {
-        return node.getNanos();
+        return node.getNanos() + getBusyNanos();
     }
 
     @Override
@@ -70,15 +74,26 @@ final class SimulatedLoop implements EventLoop {
     void scheduleWakeUp() {
         if (!isWakeUpScheduled && !actions.isEmpty()) {
             isWakeUpScheduled = true;
-            cluster.schedule(cluster.drawActionDelayNanos() + node.drawLoopDelayNanos(name), this::runNextAction);
+            cluster.schedule(getBusyNanos() + cluster.drawActionDelayNanos() + node.drawLoopDelayNanos(name), this::runNextAction);
         }
+    }
+
+    void extendAction(LongUnaryOperator computeEndNanos) {
+        busyUntilNanos = computeEndNanos.applyAsLong(cluster.getNanos() + getBusyNanos());
+    }
+
+    private long getBusyNanos() {
+        return Math.max(0, busyUntilNanos - cluster.getNanos());
     }
 
     private void runNextAction() {
         isWakeUpScheduled = false;
         if (node.isCrashed()) {
             actions.clear();
+        } else if (getBusyNanos() > 0) {
+            scheduleWakeUp();
         } else if (!node.isPaused()) {
+            cluster.setRunningLoop(this);
             node.runAction(actions.remove());
             scheduleWakeUp();
         }

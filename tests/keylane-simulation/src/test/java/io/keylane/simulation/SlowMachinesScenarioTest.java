@@ -1,0 +1,65 @@
+package io.keylane.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.coordinator.CheckpointMode;
+import io.keylane.simulation.fault.MachineStalls;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The system properties {@code tasks} (per worker), {@code rate} (events/s) and {@code seed} select other runs of 50 workers. */
+class SlowMachinesScenarioTest {
+    // The shares of their requested CPU time that virtual machines on busy hosts lost, at even quantiles.
+    private static final double[] WORKER_STOLEN_SHARES = {0.1, 0.22, 0.29, 0.35, 0.42, 0.5, 0.58, 0.68};
+    private static final double[] STORAGE_STOLEN_SHARES = {0.15, 0.32, 0.41, 0.47, 0.52, 0.64};
+    private static final Duration STALLED_DURATION = Duration.ofSeconds(5);
+    private static final Duration ONE_SECOND = Duration.ofSeconds(1);
+
+    @ParameterizedTest(name = "mode={0}")
+    @CsvSource({"ALIGNED, 1500", "ELASTIC, 300"})
+    void keepsUpWithFiftyWorkersThatAllStall(CheckpointMode mode, int maxMeanUncommittedMillis) {
+        var cluster = new SlowMachinesCluster(
+                Long.getLong("seed", 1), mode, 50, Integer.getInteger("tasks", 1), Integer.getInteger("rate", 20_000));
+        cluster.runWithInput(ONE_SECOND, () -> {});
+        scheduleStalls(cluster.workers, WORKER_STOLEN_SHARES);
+        scheduleStalls(cluster.storageNodes, STORAGE_STOLEN_SHARES);
+
+        var uncommittedMillis = new LongSummaryStatistics();
+        cluster.runWithInput(STALLED_DURATION, () -> uncommittedMillis.accept(cluster.computeUncommittedMillis()));
+
+        assertThat(cluster.computeUnreadMillis()).isLessThan(300);
+        assertThat(uncommittedMillis.getAverage()).isLessThan(maxMeanUncommittedMillis);
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
+    /** With aligned epochs, all threads are busy with the held records once the pause has ended. */
+    @ParameterizedTest(name = "mode={0}")
+    @CsvSource({"ALIGNED, 1", "ELASTIC, 2"})
+    void pausesNoSenderWhileOneWorkerIsPausedForOneSecond(CheckpointMode mode, int observedSeconds) {
+        int workerCount = 8;
+        int partitionRate = 4000;
+        var cluster = new SlowMachinesCluster(1, mode, workerCount, 2, workerCount * partitionRate);
+        cluster.runWithInput(Duration.ofSeconds(3), () -> {});
+
+        cluster.workers.get(0).scheduleStall(0, ONE_SECOND.toNanos());
+        var unreadCounts = new LongSummaryStatistics();
+        cluster.runWithInput(Duration.ofSeconds(observedSeconds), () -> {
+            for (int partition = 1; partition < workerCount; partition++) {
+                unreadCounts.accept(cluster.input.countUnreadOffsets(partition));
+            }
+        });
+
+        assertThat(unreadCounts.getMax()).as("unread records of another worker").isLessThan(partitionRate / 20);
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
+    private static void scheduleStalls(List<MachineStalls> machines, double[] stolenShares) {
+        for (int index = 0; index < machines.size(); index++) {
+            machines.get(index)
+                    .scheduleRandomStalls(stolenShares[index % stolenShares.length], Duration.ofMillis(60), STALLED_DURATION);
+        }
+    }
+}
