@@ -60,6 +60,11 @@ Without stalls, 90 ms are uncommitted.
 While one of 8 workers was paused for 1 s, another had up to 234 ms unread with aligned epochs, and at most 10 ms with buffers. Afterwards it still had 155 ms, with credit, because its thread ran the held records.
 Elastic epochs had at most 10 ms even without buffers, since the limits of such idle tasks are high.
 
+## Credit after a replay
+
+Three of 500 new elastic seeds read more than P5 allows, with and without buffers, each just after a recovery. The replay sends as a worker's first task.
+The worker refunded those chunks to that task, which had never deducted them, so it kept a positive credit for the whole attempt. The task is now charged.
+
 ## Not solved
 
 - With aligned epochs and a utilization of 29%, the slowest machines need 91% of the time that they get. The job then read 97%, and its lag grew slowly.

@@ -3,11 +3,11 @@ package io.keylane.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.state.Attempt;
+import io.keylane.protocol.Measurements;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
 import io.keylane.protocol.message.HealthMessage.ProcessorSample;
-import io.keylane.protocol.Measurements;
 import io.keylane.protocol.message.Message;
 import java.util.Arrays;
 import java.util.List;
@@ -21,8 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Only worker-0 of five lags, by far less than 2 s of the job's input. */
 final class LaggingPartitionTest {
     private final ScriptedCluster cluster = new ScriptedCluster(6, 3);
-    private final List<ScriptedWorker> workers =
-            IntStream.range(0, 5).mapToObj(index -> cluster.startWorker("worker-" + index)).toList();
+    private final List<ScriptedWorker> workers = IntStream.range(0, 5)
+            .mapToObj(index -> cluster.startWorker("worker-" + index))
+            .toList();
     private long sourceLag;
     private double pausedFraction;
     private long hotRecordsPerSecond;
@@ -72,7 +73,8 @@ final class LaggingPartitionTest {
         sourceLag = 30_000;
         runWithReports(14);
         int[] owners = getAttempt().keyGroupOwners();
-        assertThat(IntStream.range(0, owners.length).filter(keyGroup -> owners[keyGroup] < 2)).containsExactly(0, 8);
+        assertThat(IntStream.range(0, owners.length).filter(keyGroup -> owners[keyGroup] < 2))
+                .containsExactly(0, 8);
 
         runWithReports(100);
         assertThat(getAttempt().number()).isEqualTo(firstAttempt + 1);
@@ -89,7 +91,8 @@ final class LaggingPartitionTest {
     private void sendReports(ScriptedWorker worker) {
         boolean isFirst = workers.indexOf(worker) == 0;
         var figures = new Measurements(10_000, isFirst ? sourceLag : 0, 0, 0, 0, 0, 0, 0.5);
-        sendMessage(worker, new WorkerStatistics(worker.jobName, List.of(), figures, List.of(), Long.MAX_VALUE, Map.of()));
+        sendMessage(
+                worker, new WorkerStatistics(worker.jobName, List.of(), figures, List.of(), Long.MAX_VALUE, Map.of()));
         var sample = new ProcessorSample(isFirst ? pausedFraction : 0, 1, 0, 4);
         sendMessage(worker, new HealthReport(worker.jobName, worker.incarnation, 0, List.of(), sample, 4));
         if (hotRecordsPerSecond > 0) {
@@ -99,7 +102,16 @@ final class LaggingPartitionTest {
                     .filter(keyGroup -> Arrays.binarySearch(tasks, owners[keyGroup]) >= 0)
                     .mapToLong(keyGroup -> elapsedSeconds * (keyGroup == 0 ? hotRecordsPerSecond : 50))
                     .toArray();
-            sendMessage(worker, new LoadReport(worker.jobName, worker.incarnation, worker.assignment.attempt(), cluster.simulation.getNanos(), new long[tasks.length], recordCounts, false));
+            sendMessage(
+                    worker,
+                    new LoadReport(
+                            worker.jobName,
+                            worker.incarnation,
+                            worker.assignment.attempt(),
+                            cluster.simulation.getNanos(),
+                            new long[tasks.length],
+                            recordCounts,
+                            false));
         }
     }
 

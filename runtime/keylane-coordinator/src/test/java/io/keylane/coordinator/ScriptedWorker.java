@@ -229,7 +229,11 @@ final class ScriptedWorker implements MessageHandler {
                 .filter(partition -> Arrays.stream(tasks).anyMatch(task -> task == partition.task()))
                 .map(AssignedPartition::position)
                 .map(start -> new SourcePosition(
-                        start.source(), start.partition(), start.identity(), (start.partition() == 0 ? firstPartitionOffsetsPerEpoch : 10) * epoch + start.partition(), watermark))
+                        start.source(),
+                        start.partition(),
+                        start.identity(),
+                        (start.partition() == 0 ? firstPartitionOffsetsPerEpoch : 10) * epoch + start.partition(),
+                        watermark))
                 .toList();
         return new EpochAcknowledgment(
                 epoch,

@@ -65,7 +65,8 @@ final class SlowMachinesCluster {
         List<String> coordinatorNames =
                 CustomJobCluster.COORDINATORS.stream().map(NodeEndpoint::name).toList();
         log = new SimulatedLog(simulation, coordinatorNames);
-        var checkpoints = new CoordinatorSettings.Checkpoints(Duration.ofMillis(100), Duration.ofSeconds(5), 8, false, mode);
+        var checkpoints =
+                new CoordinatorSettings.Checkpoints(Duration.ofMillis(100), Duration.ofSeconds(5), 8, false, mode);
         var settings = new CoordinatorSettings(
                 workerCount * tasksPerWorker, workerCount, 6, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
         coordinatorNames.forEach(name -> log.startCoordinator(simulation.startNode(name), settings));
@@ -124,7 +125,13 @@ final class SlowMachinesCluster {
         storageNodes.add(new MachineStalls(simulation, node));
         var disk = new SimulatedDisk();
         var storageNode = new StorageNode(
-                node, CustomJobCluster.COORDINATORS, "", StorageSettings.DEFAULT, disk, disk, new SimpleMeterRegistry());
+                node,
+                CustomJobCluster.COORDINATORS,
+                "",
+                StorageSettings.DEFAULT,
+                disk,
+                disk,
+                new SimpleMeterRegistry());
         storageNode.setLatencyProfile(LatencyProfile.parse("remote"));
         node.getMainLoop().execute(storageNode::start);
     }

@@ -59,7 +59,8 @@ class SlowMachinesScenarioTest {
     private static void scheduleStalls(List<MachineStalls> machines, double[] stolenShares) {
         for (int index = 0; index < machines.size(); index++) {
             machines.get(index)
-                    .scheduleRandomStalls(stolenShares[index % stolenShares.length], Duration.ofMillis(60), STALLED_DURATION);
+                    .scheduleRandomStalls(
+                            stolenShares[index % stolenShares.length], Duration.ofMillis(60), STALLED_DURATION);
         }
     }
 }

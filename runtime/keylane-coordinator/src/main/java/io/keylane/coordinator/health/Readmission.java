@@ -49,8 +49,12 @@ public final class Readmission {
      * {@code memberCount} workers, and then null.
      */
     public static @Nullable Symptom findHandoverDelay(List<StoredIncident> incidents, int memberCount, long nowMillis) {
-        long absentMillis = incidents.stream().mapToLong(incident -> getAgeMillis(incident, nowMillis)).sum();
-        return describeDelay(StoredIncident.Cause.WORKER_SLOW, (memberCount * HANDOVER_COST_MILLIS - absentMillis) / incidents.size());
+        long absentMillis = incidents.stream()
+                .mapToLong(incident -> getAgeMillis(incident, nowMillis))
+                .sum();
+        return describeDelay(
+                StoredIncident.Cause.WORKER_SLOW,
+                (memberCount * HANDOVER_COST_MILLIS - absentMillis) / incidents.size());
     }
 
     private static @Nullable Symptom describeDelay(StoredIncident.Cause cause, long remainingMillis) {

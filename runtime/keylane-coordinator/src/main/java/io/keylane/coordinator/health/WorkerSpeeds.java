@@ -83,7 +83,11 @@ public final class WorkerSpeeds {
     private @Nullable Symptom findOutlier(String workerName, double maxRatio) {
         ProcessorSample sample = samples.get(workerName);
         Symptom symptom = findSymptom(workerName);
-        return sample != null && symptom != null && computeSpeed(sample) < maxRatio * findRemainingSpeed(MAX_SPEED_RATIO) ? symptom : null;
+        return sample != null
+                        && symptom != null
+                        && computeSpeed(sample) < maxRatio * findRemainingSpeed(MAX_SPEED_RATIO)
+                ? symptom
+                : null;
     }
 
     /** Returns the lowest speed that is at least {@code minRatio} of the median. After all exclusions, the job waits for that member. */

@@ -165,7 +165,8 @@ final class AttemptScheduler {
         Attempt attempt = AttemptPlanner.planAttempt(
                 job,
                 registrations,
-                rescaling.load.getHistory(), exclusions.computeSpeeds(),
+                rescaling.load.getHistory(),
+                exclusions.computeSpeeds(),
                 !exclusions.listIncidents(job).isEmpty(),
                 tracker::isAlignmentFinished);
         return new StartAttempt(

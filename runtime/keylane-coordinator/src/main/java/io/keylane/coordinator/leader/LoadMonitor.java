@@ -168,8 +168,7 @@ final class LoadMonitor {
                 .toArray();
         periodStartNanos = context.clock.getNanos();
         periodStartOffsets = offsets;
-        addProfile(
-                LoadProfile.fromMeasurements(recordRates, offsetDeltas), utilizations, attempt);
+        addProfile(LoadProfile.fromMeasurements(recordRates, offsetDeltas), utilizations, attempt);
         periodLaggingWorkers.addAll(laggingWorkers);
     }
 

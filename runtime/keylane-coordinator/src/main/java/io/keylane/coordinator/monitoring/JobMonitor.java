@@ -26,8 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +173,8 @@ public final class JobMonitor {
     /** Returns the workers whose own partitions have a backlog, which may be a small part of the job's input. */
     public Set<String> listLaggingWorkers() {
         return statisticsByWorker.entrySet().stream()
-                .filter(entry -> SpeedDiagnosis.hasSourceBacklog(entry.getValue().statistics().measurements()))
+                .filter(entry -> SpeedDiagnosis.hasSourceBacklog(
+                        entry.getValue().statistics().measurements()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }

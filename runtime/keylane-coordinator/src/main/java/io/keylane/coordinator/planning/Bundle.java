@@ -36,7 +36,11 @@ record Bundle(List<Integer> keyGroups, List<Integer> partitions) {
     /** Returns the part that the matching tasks of {@code layout} have. */
     Bundle selectPart(TaskLayout layout, IntPredicate matchesTask) {
         return new Bundle(
-                keyGroups.stream().filter(keyGroup -> matchesTask.test(layout.keyGroupOwners()[keyGroup])).toList(),
-                partitions.stream().filter(index -> matchesTask.test(layout.partitionReaders()[index])).toList());
+                keyGroups.stream()
+                        .filter(keyGroup -> matchesTask.test(layout.keyGroupOwners()[keyGroup]))
+                        .toList(),
+                partitions.stream()
+                        .filter(index -> matchesTask.test(layout.partitionReaders()[index]))
+                        .toList());
     }
 }

@@ -21,7 +21,9 @@ final class BundleMover {
     }
 
     double computeLoad(AssignedWorker worker) {
-        return Arrays.stream(worker.tasks()).mapToDouble(task -> taskLoads[task]).sum();
+        return Arrays.stream(worker.tasks())
+                .mapToDouble(task -> taskLoads[task])
+                .sum();
     }
 
     /** Returns the candidate that would be the least utilized with {@code bundle}. */

@@ -24,7 +24,8 @@ record HotPartition(Bundle bundle, int keyGroup) {
             return null;
         }
         Bundle bundle = Collections.max(bundles, Comparator.comparingDouble(profile::computeReadLoad));
-        double meanWorkerLoad = bundles.stream().mapToDouble(profile::computeLoad).sum() / workerCount;
+        double meanWorkerLoad =
+                bundles.stream().mapToDouble(profile::computeLoad).sum() / workerCount;
         boolean isHot = profile.hasHotKeyGroup(bundle, bundles.size()) && profile.computeLoad(bundle) > meanWorkerLoad;
         return isHot ? new HotPartition(bundle, profile.findHeaviestKeyGroup(bundle)) : null;
     }

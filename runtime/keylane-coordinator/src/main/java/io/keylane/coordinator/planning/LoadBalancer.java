@@ -54,17 +54,24 @@ final class LoadBalancer {
         List<Bundle> wholeBundles = Bundle.listBundles(layout.keyGroupOwners().length, positions);
         for (int bundleIndex = 0; bundleIndex < bundleCount; bundleIndex++) {
             for (int keyGroup : wholeBundles.get(bundleIndex).keyGroups()) {
-                bundles.get(layout.keyGroupOwners()[keyGroup]).computeIfAbsent(bundleIndex, unused -> Bundle.createEmpty()).keyGroups().add(keyGroup);
+                bundles.get(layout.keyGroupOwners()[keyGroup])
+                        .computeIfAbsent(bundleIndex, unused -> Bundle.createEmpty())
+                        .keyGroups()
+                        .add(keyGroup);
             }
             for (int index : wholeBundles.get(bundleIndex).partitions()) {
-                bundles.get(layout.partitionReaders()[index]).computeIfAbsent(bundleIndex, unused -> Bundle.createEmpty()).partitions().add(index);
+                bundles.get(layout.partitionReaders()[index])
+                        .computeIfAbsent(bundleIndex, unused -> Bundle.createEmpty())
+                        .partitions()
+                        .add(index);
             }
         }
         bundles.forEach(taskBundles -> bundlesByTask.add(new ArrayList<>(taskBundles.values())));
     }
 
     /** The work of {@code fixedTasks} does not change. */
-    static TaskLayout balanceLayout(TaskLayout start, List<SourcePosition> positions, LoadProfile profile, List<Integer> fixedTasks) {
+    static TaskLayout balanceLayout(
+            TaskLayout start, List<SourcePosition> positions, LoadProfile profile, List<Integer> fixedTasks) {
         return new LoadBalancer(start, positions, profile).moveWork(fixedTasks);
     }
 
@@ -95,7 +102,8 @@ final class LoadBalancer {
         List<Bundle> bundles = bundlesByTask.get(source);
         List<Bundle> splittable = bundles.stream()
                 .filter(bundle -> !bundle.keyGroups().isEmpty())
-                .filter(bundle -> isBusiest || profile.keyGroupLoads()[profile.findHeaviestKeyGroup(bundle)] > meanTaskLoad)
+                .filter(bundle ->
+                        isBusiest || profile.keyGroupLoads()[profile.findHeaviestKeyGroup(bundle)] > meanTaskLoad)
                 .toList();
         Move move = selectMove(bundles.stream().map(bundle -> new Move(bundle, bundle)), source, target);
         if (move == null) {
@@ -157,5 +165,4 @@ final class LoadBalancer {
         taskLoads[source] -= profile.computeLoad(part);
         taskLoads[target] += profile.computeLoad(part);
     }
-
 }

@@ -25,7 +25,10 @@ public record LoadHistory(List<SourcePosition> positions, List<LoadProfile> prof
         HotPartition hot = findHotPartition(keyGroupCount, pool);
         if (hot != null) {
             TaskLayout isolated = hot.isolatePartition(
-                    even, Bundle.listBundles(keyGroupCount, positions), pool, estimateProfile(keyGroupCount, positions));
+                    even,
+                    Bundle.listBundles(keyGroupCount, positions),
+                    pool,
+                    estimateProfile(keyGroupCount, positions));
             if (isolated != null) {
                 return LoadBalancer.balanceLayout(
                         isolated, positions, median, HotPartition.listTasks(hot.findReader(isolated, pool)));
@@ -50,12 +53,16 @@ public record LoadHistory(List<SourcePosition> positions, List<LoadProfile> prof
                 : LoadProfile.computeMedian(profiles);
         return LoadProfile.fromMeasurements(
                 Arrays.stream(median.keyGroupLoads()).map(load -> load + 1).toArray(),
-                Arrays.stream(median.partitionLoads()).mapToLong(load -> (long) load + 1).toArray());
+                Arrays.stream(median.partitionLoads())
+                        .mapToLong(load -> (long) load + 1)
+                        .toArray());
     }
 
     private @Nullable HotPartition findHotPartition(int keyGroupCount, WorkerPool pool) {
         return HotPartition.findPartition(
-                Bundle.listBundles(keyGroupCount, positions), LoadProfile.computeMedian(profiles), pool.workers().size());
+                Bundle.listBundles(keyGroupCount, positions),
+                LoadProfile.computeMedian(profiles),
+                pool.workers().size());
     }
 
     public boolean isBetter(TaskLayout candidate, TaskLayout current) {

@@ -49,7 +49,8 @@ public record LoadProfile(double[] keyGroupLoads, double[] partitionLoads) {
     }
 
     boolean isPartitionHot(Bundle bundle, int bundleCount) {
-        return computeReadLoad(bundle) > HOT_PARTITION_RATIO * Arrays.stream(partitionLoads).sum() / bundleCount;
+        return computeReadLoad(bundle)
+                > HOT_PARTITION_RATIO * Arrays.stream(partitionLoads).sum() / bundleCount;
     }
 
     /** Returns whether the partition is hot, and one key group has most of its keyed load. */
@@ -59,11 +60,16 @@ public record LoadProfile(double[] keyGroupLoads, double[] partitionLoads) {
     }
 
     double computeLoad(Bundle bundle) {
-        return bundle.keyGroups().stream().mapToDouble(keyGroup -> keyGroupLoads[keyGroup]).sum() + computeReadLoad(bundle);
+        return bundle.keyGroups().stream()
+                        .mapToDouble(keyGroup -> keyGroupLoads[keyGroup])
+                        .sum()
+                + computeReadLoad(bundle);
     }
 
     double computeReadLoad(Bundle bundle) {
-        return bundle.partitions().stream().mapToDouble(index -> partitionLoads[index]).sum();
+        return bundle.partitions().stream()
+                .mapToDouble(index -> partitionLoads[index])
+                .sum();
     }
 
     double computeMaxLoad(TaskLayout layout) {
@@ -73,10 +79,14 @@ public record LoadProfile(double[] keyGroupLoads, double[] partitionLoads) {
     double[] computeTaskLoads(TaskLayout layout) {
         double[] loads = new double[layout.taskCount()];
         for (int keyGroup = 0; keyGroup < keyGroupLoads.length; keyGroup++) {
-if (layout.keyGroupOwners()[keyGroup] != TaskLayout.NO_TASK) { loads[layout.keyGroupOwners()[keyGroup]] += keyGroupLoads[keyGroup]; }
+            if (layout.keyGroupOwners()[keyGroup] != TaskLayout.NO_TASK) {
+                loads[layout.keyGroupOwners()[keyGroup]] += keyGroupLoads[keyGroup];
+            }
         }
         for (int index = 0; index < partitionLoads.length; index++) {
-if (layout.partitionReaders()[index] != TaskLayout.NO_TASK) { loads[layout.partitionReaders()[index]] += partitionLoads[index]; }
+            if (layout.partitionReaders()[index] != TaskLayout.NO_TASK) {
+                loads[layout.partitionReaders()[index]] += partitionLoads[index];
+            }
         }
         return loads;
     }

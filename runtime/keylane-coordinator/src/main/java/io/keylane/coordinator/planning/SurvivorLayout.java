@@ -37,7 +37,9 @@ final class SurvivorLayout {
         TaskLayout old = TaskLayout.fromAttempt(previous);
         int[] owners =
                 Arrays.stream(old.keyGroupOwners()).map(task -> newTasks[task]).toArray();
-        int[] readers = Arrays.stream(old.partitionReaders()).map(task -> newTasks[task]).toArray();
+        int[] readers = Arrays.stream(old.partitionReaders())
+                .map(task -> newTasks[task])
+                .toArray();
         var layout = new TaskLayout(pool.countTasks(), owners, readers);
         moveWholeBundles(layout, pool, positions, profile);
         int[] orphans = Arrays.stream(TaskAssigner.sortKeyGroups(owners.length, positions))
@@ -57,7 +59,8 @@ final class SurvivorLayout {
         return layout;
     }
 
-    private static void moveWholeBundles(TaskLayout layout, WorkerPool pool, List<SourcePosition> positions, LoadProfile profile) {
+    private static void moveWholeBundles(
+            TaskLayout layout, WorkerPool pool, List<SourcePosition> positions, LoadProfile profile) {
         List<Bundle> bundles = Bundle.listBundles(layout.keyGroupOwners().length, positions);
         if (layout.keyGroupOwners().length % bundles.size() != 0) {
             return;
@@ -70,7 +73,8 @@ final class SurvivorLayout {
                 AssignedWorker worker = mover.selectWorker(part, pool.workers());
                 double maxLoad = MAX_LOAD_RATIO * meanTaskLoad * worker.tasks().length;
                 // No layout divides the load of a hot key group.
-                if (mover.computeLoad(worker) + profile.computeLoad(part) <= maxLoad || profile.hasHotKeyGroup(part, bundles.size())) {
+                if (mover.computeLoad(worker) + profile.computeLoad(part) <= maxLoad
+                        || profile.hasHotKeyGroup(part, bundles.size())) {
                     mover.moveBundle(part, worker);
                 }
             }

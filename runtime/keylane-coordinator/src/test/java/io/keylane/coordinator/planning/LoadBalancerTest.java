@@ -63,7 +63,8 @@ final class LoadBalancerTest {
                 new LoadHistory(PlanningTest.createPositions(16), List.of(createProfile(1024, 16, 0.3)), 0.15);
 
         for (LoadHistory history : List.of(even, otherPartitions, LoadHistory.EMPTY)) {
-            assertThat(history.planLayout(1024, positions, createPool(8, 1)).keyGroupOwners()).isEqualTo(expectedOwners);
+            assertThat(history.planLayout(1024, positions, createPool(8, 1)).keyGroupOwners())
+                    .isEqualTo(expectedOwners);
         }
     }
 
@@ -82,7 +83,8 @@ final class LoadBalancerTest {
         assertThat(Arrays.stream(owners).distinct()).hasSize(pool.countTasks());
         assertThat(owners[HOT_CARD_KEY_GROUP]).isNotEqualTo(reader);
         assertThat(owners).containsOnlyOnce(owners[HOT_CARD_KEY_GROUP]);
-        assertThat(Arrays.stream(layout.partitionReaders()).filter(task -> task / 10 == reader / 10)).hasSize(1);
+        assertThat(Arrays.stream(layout.partitionReaders()).filter(task -> task / 10 == reader / 10))
+                .hasSize(1);
         assertThat(IntStream.range(0, 1100).filter(keyGroup -> owners[keyGroup] / 10 == reader / 10))
                 .hasSize(11)
                 .allMatch(keyGroup -> keyGroup % 100 == HOT_CARD_KEY_GROUP % 100);
@@ -95,7 +97,8 @@ final class LoadBalancerTest {
     void isolatesNoPartitionWithoutDominantKeyGroup(int partitionCount, int workerCount, double hotShare) {
         List<Bundle> bundles = Bundle.listBundles(1100, PlanningTest.createPositions(partitionCount));
 
-        assertThat(HotPartition.findPartition(bundles, createProfile(1100, partitionCount, hotShare), workerCount)).isNull();
+        assertThat(HotPartition.findPartition(bundles, createProfile(1100, partitionCount, hotShare), workerCount))
+                .isNull();
     }
 
     private static WorkerPool createPool(int workerCount, int tasksPerWorker) {

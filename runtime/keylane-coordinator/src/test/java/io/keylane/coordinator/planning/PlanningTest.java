@@ -78,7 +78,8 @@ final class PlanningTest {
 
     @ParameterizedTest
     @CsvSource({"1032,12,6", "1080,60,6", "1500,500,50", "1024,4,2", "1100,100,50", "1026,6,6"})
-    void keepsWorkOfSurvivorsAndMovesPartitionsWithTheirKeyGroups(int keyGroupCount, int partitionCount, int workerCount) {
+    void keepsWorkOfSurvivorsAndMovesPartitionsWithTheirKeyGroups(
+            int keyGroupCount, int partitionCount, int workerCount) {
         List<SourcePosition> positions = createPositions(partitionCount);
         TaskLayout even = TaskLayout.createEven(keyGroupCount, positions, 10 * workerCount);
         Attempt previous = new Attempt(
@@ -110,10 +111,14 @@ final class PlanningTest {
             return;
         }
         int[] readers = layout.partitionReaders();
-        assertThat(IntStream.range(0, keyGroupCount)).allMatch(keyGroup -> owners[keyGroup] / 10 == readers[keyGroup % partitionCount] / 10);
+        assertThat(IntStream.range(0, keyGroupCount))
+                .allMatch(keyGroup -> owners[keyGroup] / 10 == readers[keyGroup % partitionCount] / 10);
         if (workerCount > 2) {
-            assertThat(Arrays.stream(readers).filter(task -> task < 10)).as("partitions of the slow worker").hasSize(partitionCount / workerCount);
-            assertBalanced(Arrays.stream(readers).filter(task -> task >= 10).map(task -> task / 10 - 1), workerCount - 2, 1);
+            assertThat(Arrays.stream(readers).filter(task -> task < 10))
+                    .as("partitions of the slow worker")
+                    .hasSize(partitionCount / workerCount);
+            assertBalanced(
+                    Arrays.stream(readers).filter(task -> task >= 10).map(task -> task / 10 - 1), workerCount - 2, 1);
         }
     }
 
@@ -129,7 +134,8 @@ final class PlanningTest {
                 .mapToObj(index -> new AssignedWorker(
                         new NodeEndpoint("worker-" + (firstIndex + index), "", 0),
                         1,
-                        IntStream.range(taskCount * index, taskCount * (index + 1)).toArray()))
+                        IntStream.range(taskCount * index, taskCount * (index + 1))
+                                .toArray()))
                 .toList();
     }
 

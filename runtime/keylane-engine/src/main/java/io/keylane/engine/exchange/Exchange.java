@@ -136,6 +136,7 @@ public final class Exchange {
 
     /** Sends records from the exchange log of an earlier attempt, before any output of the local tasks. */
     public void replayChunks(List<RecordChunk> chunks) {
+        chunks.forEach(chunk -> credit.chargeTask(0, chunk));
         emitOutput(0, sendAligner.getOpenEpoch(), chunks, Long.MIN_VALUE, WatermarkEncoding.NO_IDLE_LIMIT, false);
     }
 

@@ -162,6 +162,11 @@ final class ExchangeCredit {
         creditsByFlow.get(chunk.flowIndex()).recordSentBytes(localIndex, chunk.task(), PendingBytes.countChunk(chunk));
     }
 
+    /** Takes the credit for a chunk that is sent on a task's behalf. A task deducts only the chunks that it emits. */
+    void chargeTask(int localIndex, RecordChunk chunk) {
+        localTasks.get(localIndex).grantOutputCredit(chunk.flowIndex(), -PendingBytes.countChunk(chunk));
+    }
+
     /** Returns the unused grant of the flow and task of {@code chunk}. */
     long getFreeBytes(RecordChunk chunk) {
         return creditsByFlow.get(chunk.flowIndex()).getFreeBytes(chunk.task());

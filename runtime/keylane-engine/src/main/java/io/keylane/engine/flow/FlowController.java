@@ -172,7 +172,8 @@ public final class FlowController {
     /** Returns the input that may queue up during a stall: at most {@code recordCount} records, whose effects fit one epoch. */
     public long computeBufferLimit(long recordCount) {
         return (long) Math.min(
-                epochBytes / effectBytesPerInputByte, Math.min(recordCount, provisionalRecordCount) * getMeanRecordBytes());
+                epochBytes / effectBytesPerInputByte,
+                Math.min(recordCount, provisionalRecordCount) * getMeanRecordBytes());
     }
 
     private double computeQueueBytes(long recordCount) {

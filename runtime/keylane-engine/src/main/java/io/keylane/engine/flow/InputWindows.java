@@ -47,8 +47,7 @@ public final class InputWindows {
 
     public BufferGrant computeBufferGrant(int senderIndex) {
         return new BufferGrant(
-                computePart(senderIndex, computeWholeBuffer().maxBytes()),
-                computePart(senderIndex, bytesPerSecond));
+                computePart(senderIndex, computeWholeBuffer().maxBytes()), computePart(senderIndex, bytesPerSecond));
     }
 
     public void addReceivedBytes(int senderIndex, long byteCount) {

@@ -39,7 +39,12 @@ public final class OutputCredits {
      * @param getWaitNanos maps a task to the wait for which its {@link BufferGrant} may be used
      */
     public OutputCredits(
-            int localTaskCount, int taskCount, long initialGrantBytes, long maxCreditBytes, IntToLongFunction getWaitNanos, Listener listener) {
+            int localTaskCount,
+            int taskCount,
+            long initialGrantBytes,
+            long maxCreditBytes,
+            IntToLongFunction getWaitNanos,
+            Listener listener) {
         this.getWaitNanos = getWaitNanos;
         this.listener = listener;
         this.maxCreditBytes = maxCreditBytes;
@@ -76,7 +81,9 @@ public final class OutputCredits {
 
     /** Returns the unused part of one task's grants, which is negative if they are exceeded. */
     public long getFreeBytes(int receivingTask) {
-        return grants[receivingTask] + bufferGrants[receivingTask].computeUsableBytes(getWaitNanos.applyAsLong(receivingTask)) - sentBytes[receivingTask];
+        return grants[receivingTask]
+                + bufferGrants[receivingTask].computeUsableBytes(getWaitNanos.applyAsLong(receivingTask))
+                - sentBytes[receivingTask];
     }
 
     /**

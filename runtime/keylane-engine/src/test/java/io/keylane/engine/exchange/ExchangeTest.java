@@ -133,6 +133,16 @@ class ExchangeTest {
     }
 
     @Test
+    void leavesNoCreditAfterReplayThatExceedsWindow() {
+        startWorkers(2, 1, 1 << 20);
+        cluster.getNetwork().isolateNode("worker-1");
+
+        tasks.get(0).exchange.replayChunks(List.of(new ExchangeMessage.RecordChunk(1, 1, new byte[1000], 100, 0)));
+
+        assertThat(tasks.get(0).creditBytes).isZero();
+    }
+
+    @Test
     void usesNoBufferOfSlowTaskWhoseBarriersArePunctual() {
         assertThat(countAcceptedChunks(Long.MAX_VALUE, false, 100)).isBetween(10, 12);
     }
@@ -282,7 +292,17 @@ class ExchangeTest {
             }
             SimulatedNode node = cluster.startNode("worker-" + workerIndex);
             var exchange = new Exchange(
-                    node, assignment, workerIndex, 0, localTasks, settings, 1, budgetBytes, CAPACITY_BYTES, Long.MAX_VALUE, false);
+                    node,
+                    assignment,
+                    workerIndex,
+                    0,
+                    localTasks,
+                    settings,
+                    1,
+                    budgetBytes,
+                    CAPACITY_BYTES,
+                    Long.MAX_VALUE,
+                    false);
             node.getTransport().setHandler(new MessageHandler() {
                 @Override
                 public void handleMessage(String senderName, Message message) {

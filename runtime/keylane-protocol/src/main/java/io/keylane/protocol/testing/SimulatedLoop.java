@@ -74,7 +74,9 @@ final class SimulatedLoop implements EventLoop {
     void scheduleWakeUp() {
         if (!isWakeUpScheduled && !actions.isEmpty()) {
             isWakeUpScheduled = true;
-            cluster.schedule(getBusyNanos() + cluster.drawActionDelayNanos() + node.drawLoopDelayNanos(name), this::runNextAction);
+            cluster.schedule(
+                    getBusyNanos() + cluster.drawActionDelayNanos() + node.drawLoopDelayNanos(name),
+                    this::runNextAction);
         }
     }
 

@@ -239,7 +239,8 @@ public final class WorkerExclusions {
             }
         }
         // They join an attempt that starts for another reason at no cost.
-        boolean isAttemptEnding = job.lifecycle().needsNewWorker() || memberCount < job.attempt().workers().size();
+        boolean isAttemptEnding = job.lifecycle().needsNewWorker()
+                || memberCount < job.attempt().workers().size();
         Symptom delay = isAttemptEnding || recovered.isEmpty()
                 ? null
                 : Readmission.findHandoverDelay(incidents, memberCount, context.environment.getEpochMillis());
