@@ -21,6 +21,10 @@ unless `worker.show-exception-messages` is set. It applies to the errors of a jo
 | Mask none there | An option in the wrong position becomes a path, as in "Cannot read --password=x". Whole options, properties and URLs are masked. |
 | A constant placeholder | "Cannot read (not shown)" does not say which argument is wrong. The placeholder has the argument's number. |
 
-**What remains.** A value that the job transforms before it quotes it. Once a job runs, Keylane's connectors name their paths, topics and addresses.
+**Third fix.** An independent test found two leaks. An `AssertionError` from `defineGraph` printed all arguments, because the command caught only `Exception`.
+A worker hid that message, but not a `LinkageError`'s. Both now mask each `Throwable`. And arguments that were joined by spaces showed the short value of `--pin 739`.
+A short value is now also replaced beside its option or an adjacent argument, with any delimiter of up to 4 characters. Treating each space as a separator would garble "Expected 1 argument" again.
 
-**Tests.** `ArgumentMaskTest`, `JobsTest.masksArgumentsUnlessTheyAreShown`, `UsageErrorTest.masksValuesThatMayBeJobArguments`.
+**What remains.** A value that the job transforms before it quotes it, and one of up to 3 characters that stands alone and unquoted in a sentence. Once a job runs, Keylane's connectors name their paths, topics and addresses.
+
+**Tests.** `ArgumentMaskTest`, `JobsTest.masksArgumentsUnlessTheyAreShown` and `masksArgumentsInAnyThrowable`, `WorkerRoleTest.masksArgumentsInError`, `UsageErrorTest.masksValuesThatMayBeJobArguments`.

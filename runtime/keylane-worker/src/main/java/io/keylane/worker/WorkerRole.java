@@ -81,7 +81,7 @@ public final class WorkerRole implements NodeRole {
                     prepared.sinkPartitionCounts(),
                     prepared.keyMovements(),
                     prepared.boundaries());
-        } catch (Exception exception) {
+        } catch (Throwable exception) {
             throw new StartupException(
                     "Cannot start job '%s': %s"
                             .formatted(job.getName(), RedactedException.describeStartFailure(exception)),

@@ -8,7 +8,7 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
 import java.util.List;
 
-/** A job whose only argument names its topic. Only the topic {@code input} exists. */
+/** A job whose only argument names its topic. Only the topic {@code input} exists, and no {@code --library}. */
 public final class EmptyInputJob implements Job {
     @Override
     public String getName() {
@@ -17,6 +17,9 @@ public final class EmptyInputJob implements Job {
 
     @Override
     public void defineGraph(JobGraph graph, List<String> arguments) {
+        if (arguments.contains("--library")) {
+            throw new UnsatisfiedLinkError("Cannot load " + String.join(" ", arguments));
+        }
         if (arguments.size() != 1) {
             throw new IllegalArgumentException("Expected one argument, the topic");
         }

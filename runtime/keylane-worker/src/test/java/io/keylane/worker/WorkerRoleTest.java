@@ -44,6 +44,13 @@ class WorkerRoleTest {
     }
 
     @Test
+    void masksArgumentsInError() {
+        assertStartupError(
+                () -> prepareJob(JOB, "worker.job-arguments=[\"--library\", \"s3cret\"]"),
+                "UnsatisfiedLinkError: Cannot load --library <argument 2>");
+    }
+
+    @Test
     void showsValueOfOptionOnlyOnRequest() {
         String arguments = "worker.job-arguments=[\"--key=s3cret\"]";
         assertStartupError(() -> prepareJob(JOB, arguments, "worker.show-exception-messages=true"), "'--key=s3cret'");

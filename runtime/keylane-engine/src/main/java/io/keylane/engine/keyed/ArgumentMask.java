@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +13,8 @@ import java.util.stream.Collectors;
 
 /**
  * Replaces the value of each argument in a message by its number, as in {@code --api-key=<argument 2>}, because any may be a credential.
- * A short value or a part of a value may also be a word of the message, so it is replaced only after a quote or a separator.
+ * A short value or a part of a value may also be a word of the message, so it is replaced only after a quote or a separator,
+ * or beside an adjacent argument.
  */
 public final class ArgumentMask {
     private static final int MAX_SHORT_VALUE_LENGTH = 3;
@@ -20,6 +22,7 @@ public final class ArgumentMask {
     private static final Pattern PART_SEPARATOR = Pattern.compile("[\\s=:,;@/?&'\"]+");
     private static final String PLACEHOLDER = "<argument \\d+>";
     private static final String WORD_BOUNDARY = "(?:(?<![\\p{L}\\p{N}])|(?![\\p{L}\\p{N}]))";
+    private static final String DELIMITER = "[^\\p{L}\\p{N}]{1,4}";
 
     /** A text after a quote or an operator, or an element of a list that no word follows. */
     private static final String QUOTED_TEXT =
@@ -28,12 +31,16 @@ public final class ArgumentMask {
     private final List<String> arguments;
     private final Map<String, Integer> argumentNumbersByText = new HashMap<>();
     private final Set<String> longValues = new HashSet<>();
+    private final List<String> joinedValuePatterns = new ArrayList<>();
 
     public ArgumentMask(List<String> arguments) {
         this.arguments = arguments;
         for (int index = 0; index < arguments.size(); index++) {
             String value = parseValue(arguments.get(index));
             addValue(value, index + 1);
+            if (!value.isEmpty() && value.length() <= MAX_SHORT_VALUE_LENGTH) {
+                addJoinedValuePatterns(value, index);
+            }
             // The value may be a property.
             addValue(value.substring(value.indexOf('=') + 1), index + 1);
             for (String part : PART_SEPARATOR.split(value, -1)) {
@@ -47,10 +54,11 @@ public final class ArgumentMask {
         String alternatives = argumentNumbersByText.keySet().stream()
                 .sorted(Comparator.comparingInt(String::length).reversed())
                 .map(text -> longValues.contains(text)
-                        ? "|" + WORD_BOUNDARY + Pattern.quote(text) + WORD_BOUNDARY
+                        ? "|" + quoteWord(text)
                         : "|" + QUOTED_TEXT.formatted(Pattern.quote(text)))
                 .collect(Collectors.joining());
-        return Pattern.compile(PLACEHOLDER + alternatives).matcher(message).replaceAll(match -> {
+        Pattern pattern = Pattern.compile(PLACEHOLDER + alternatives + String.join("", joinedValuePatterns));
+        return pattern.matcher(message).replaceAll(match -> {
             Integer number = argumentNumbersByText.get(match.group());
             return number == null ? match.group() : "<argument " + number + ">";
         });
@@ -73,6 +81,26 @@ public final class ArgumentMask {
     private static String parseValue(String argument) {
         Matcher name = OPTION_NAME.matcher(argument);
         return name.lookingAt() ? argument.substring(name.end()) : argument;
+    }
+
+    /** Adds alternatives that match the {@code value} of the argument at {@code index} where a message has joined the arguments. */
+    private void addJoinedValuePatterns(String value, int index) {
+        String argument = arguments.get(index);
+        String previousArgument = index > 0 ? arguments.get(index - 1) : "";
+        String prefix = argument.equals(value)
+                ? previousArgument
+                : argument.substring(0, argument.length() - value.length() - 1);
+        String suffix = index + 1 < arguments.size() ? arguments.get(index + 1) : "";
+        if (!prefix.isEmpty()) {
+            joinedValuePatterns.add("|(?<=" + quoteWord(prefix) + DELIMITER + ")" + quoteWord(value));
+        }
+        if (!suffix.isEmpty()) {
+            joinedValuePatterns.add("|" + quoteWord(value) + "(?=" + DELIMITER + quoteWord(suffix) + ")");
+        }
+    }
+
+    private static String quoteWord(String text) {
+        return WORD_BOUNDARY + Pattern.quote(text) + WORD_BOUNDARY;
     }
 
     private void addValue(String value, int argumentNumber) {

@@ -51,7 +51,7 @@ public final class RedactedException extends RuntimeException {
     }
 
     /** Describes an exception from before the first record. An {@link IllegalArgumentException} is how a job refuses its arguments. */
-    public static String describeStartFailure(Exception exception) {
+    public static String describeStartFailure(Throwable exception) {
         String description = exception instanceof IllegalArgumentException
                 ? String.valueOf(exception.getMessage())
                 : describeConnectorFailure(exception);

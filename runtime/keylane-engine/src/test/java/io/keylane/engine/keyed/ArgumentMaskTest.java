@@ -18,6 +18,11 @@ class ArgumentMaskTest {
             1 a                          | Expected 1 value, a path, not [1, a] | Expected 1 value, a path, not [<argument 1>, <argument 2>]
             --size=1                     | --size=1 must be above 1: 10       | --size=<argument 1> must be above 1: 10
             argument                     | The arguments are [argument]       | The arguments are [<argument 1>]
+            --pin 739                    | Unexpected --pin 739 in 739 ms     | Unexpected --pin <argument 2> in 739 ms
+            --pin=739                    | Unexpected --pin 739               | Unexpected --pin <argument 1>
+            739 ab c                     | got 739 ab c                       | got <argument 1> <argument 2> <argument 3>
+            739 --pin 42                 | got 739;--pin;42                   | got <argument 1>;--pin;<argument 3>
+            a 1                          | Use data 1 or a 10 times           | Use data 1 or a 10 times
             --verbose                    | Unknown option: --verbose          | Unknown option: --verbose
             """)
     void masksValuesAndKeepsOtherText(String arguments, String message, String expectedMessage) {

@@ -69,17 +69,20 @@ public final class Jobs {
         return applyToJob(jobName, classPath, job -> {
             try {
                 return JobGraph.buildGraph(job, arguments);
-            } catch (Exception exception) {
+            } catch (Throwable exception) {
                 var mask = new ArgumentMask(showsArguments ? List.of() : arguments);
                 throw new StartupException("Job '%s': %s".formatted(jobName, describeFailure(exception, mask)));
             }
         });
     }
 
-    /** A job refuses its arguments with an {@link IllegalArgumentException}. Any other exception needs its stack trace. */
-    private static String describeFailure(Exception exception, ArgumentMask mask) {
+    /** A job refuses its arguments with an {@link IllegalArgumentException}. A {@link LinkageError} names the missing code. Others need their stack trace. */
+    private static String describeFailure(Throwable exception, ArgumentMask mask) {
         if (exception instanceof IllegalArgumentException) {
             return mask.maskValues(String.valueOf(exception.getMessage()));
+        }
+        if (exception instanceof LinkageError && exception.getMessage() != null) {
+            return mask.maskValues(exception.toString());
         }
         StringWriter trace = new StringWriter();
         exception.printStackTrace(new PrintWriter(trace));

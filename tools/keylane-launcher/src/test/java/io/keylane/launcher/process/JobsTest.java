@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each version of the job refuses to define a graph, with a message that names the version. */
 class JobsTest {
@@ -73,6 +75,16 @@ class JobsTest {
                 .hasMessageContainingAll("at CountJob.defineGraph", "Caused by: java.lang.Exception: <argument 2>");
     }
 
+    @ParameterizedTest
+    @ValueSource(classes = {AssertionError.class, UnsatisfiedLinkError.class, Throwable.class})
+    void masksArgumentsInAnyThrowable(Class<?> type) {
+        List<String> arguments = List.of("--" + type.getSimpleName(), "s3cret");
+
+        assertThatThrownBy(() -> Jobs.buildGraph("count", arguments, List.of(), false))
+                .hasMessageContaining(type.getName() + ": <argument 2>")
+                .hasNoCause();
+    }
+
     @Test
     void leavesClassesOfJobVisibleToItsConnectors() {
         assertLoadResult(List.of(), "version-1");
@@ -116,8 +128,15 @@ class JobsTest {
         Path source = Files.writeString(classes.resolve(className + ".java"), """
                 public class %s implements io.keylane.api.Job {
                     public String getName() { return "count"; }
+                    @SuppressWarnings("unchecked")
+                    static <T extends Throwable> void throwUnchecked(Throwable failure) throws T { throw (T) failure; }
                     public void defineGraph(io.keylane.api.JobGraph graph, java.util.List<String> arguments) {
                         if (arguments.size() > 1) {
+                            switch (arguments.get(0)) {
+                                case "--AssertionError" -> throw new AssertionError(arguments.get(1));
+                                case "--UnsatisfiedLinkError" -> throw new UnsatisfiedLinkError(arguments.get(1));
+                                case "--Throwable" -> throwUnchecked(new Throwable(arguments.get(1)));
+                            }
                             throw new IllegalStateException("Cannot connect", new Exception(arguments.get(1)));
                         }
                         throw new IllegalArgumentException("%s " + arguments);
