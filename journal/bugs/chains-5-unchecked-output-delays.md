@@ -24,4 +24,8 @@ An import with a `min_watermark` that was [lowered by hand](imports-8-edited-wat
 **Tests.** `OperatorConnectionsTest` and `ConnectedOperatorsScenarioTest.refusesVersionThatAddsDelayingOperatorBeforeWindows`.
 `acceptsAddedConnectionToOperatorWithoutTimers` became `refusesDelayedOutputForOperatorWithoutTimers`. `acceptsStoredConnectionWithAnyLateness` gave both windows one watermark and no cleanup watermark, and now has those of a checkpoint.
 
+**Second bug.** A [waiting file](user-2-order-of-files.md) stores no watermark, so the check took that of the current file, which is far ahead if files overlap in time.
+Such a partition now counts with the consumer's watermark plus its stored input delay, and in an import with `min_watermark`. Counting it as the least time would refuse each replaced
+producer of a topic with an empty partition, even after a lowering. Test: `refusesAddedDelayWhileWaitingPartitionLimitsWatermark`.
+
 **Cost.** Harmless versions are refused too: a declared delay does not show whether a function uses it, and an idle partition counts with its last watermark.

@@ -25,6 +25,9 @@ The remedy is a new export. If only the file remains, `--unchanged-job` declares
 
 **Failed attempt.** The guard first asked the bound serializer for its format, which describes no Protobuf fields. `ReleasedDataIT` found that. It now reads the catalog.
 
+**Second bug.** The option skipped the guard even for a job with an operator that the header of 0.2.0 does not list, so an added producer's output was late.
+The guard now runs then. A listed operator that the job lacks proves nothing, because 0.2.0 listed removed operators too.
+
 **Limit.** The option cannot restore an omitted field or a key's notation, and keeps removed Protobuf fields.
 
 **Tests.** `EarlyExportGuardTest` replaces four expected failures. `ReleasedDataIT` requires the refusal, and then the complete output with the option.

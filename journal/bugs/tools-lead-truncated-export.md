@@ -18,7 +18,10 @@ The export counts in a first scan of the pinned checkpoint, and fails if the sec
 | Counting the lines before an import loads any | An earlier refusal, but each import would read its input twice. |
 | Requiring the exact count | It refuses an export that a user has extended. |
 
-**Limit.** Added or repeated lines can hide as many missing ones. Exports of earlier releases have no count.
+**Second bug.** The count was a minimum for the sum of all files, so any large enough additional or repeated file hid a truncation. Now the file with
+the header must reach the count alone, or the sum must equal it, as that of a split export does. Counting only the header's file would refuse each split export.
+
+**Limit.** Lines that are appended to the truncated file itself can hide missing ones, and so can other files with exactly the missing number. Exports of earlier releases have no count.
 
 **Test.** `EntryCountTest`.
 

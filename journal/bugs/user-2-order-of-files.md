@@ -30,6 +30,8 @@ would cost one delay per file. The previews are now queued like other batches.
 **Files that appear later** still stop the job, with their name. Ignoring them would lose input silently. Appending them needs partition numbers that
 do not depend on the set of files, which stored checkpoints lack, and is impossible once the end of the input has fired all timers.
 
+**An import** still read `part-10` before `part-9`, so the older of two lines held. It now shares `FileOrder` (`EntryCountTest.readsPartsInOrderOfNamesWithNumbersByValue`).
+
 **Runs** with `keylane run`, once each: 720,000 payments of 100 cards in `day-1` to `day-12`, a running sum per card, and windows.
 
 | Run | Wrong sums | Records in closed windows |

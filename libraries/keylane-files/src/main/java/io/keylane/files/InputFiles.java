@@ -1,6 +1,7 @@
 package io.keylane.files;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.FileOrder;
 import io.keylane.api.connector.FileSignature;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.serialization.ResolvingFormat;

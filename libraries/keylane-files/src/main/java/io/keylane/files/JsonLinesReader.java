@@ -26,7 +26,7 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits files, one after another in the {@link FileOrder}, into bounded batches of lines. Several threads parse those, and the task
+ * Splits files, one after another in the order of their names, into bounded batches of lines. Several threads parse those, and the task
  * receives them in order. Before that, the task previews the start of each later file, which would otherwise hold back the watermark.
  */
 final class JsonLinesReader<T> implements SourceReader<T> {

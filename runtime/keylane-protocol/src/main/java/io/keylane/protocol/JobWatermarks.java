@@ -2,10 +2,40 @@ package io.keylane.protocol;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** All watermarks of a checkpoint: those of its partitions, its key groups and its operators. */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 public record JobWatermarks(List<SourcePosition> positions, long[] keyGroupWatermarks, EventTimeState eventTime) {
+    /**
+     * Assigns {@code watermark} to each partition without one, such as a waiting file, if another partition of its source
+     * has had one. Other sources are new or have no event time.
+     */
+    public JobWatermarks fillMissingWatermarks(long watermark) {
+        Set<String> startedSources = positions.stream()
+                .filter(position -> position.hasEnded()
+                        ? position.finalWatermark() != null
+                        : position.watermark() != Long.MIN_VALUE)
+                .map(SourcePosition::source)
+                .collect(Collectors.toSet());
+        return new JobWatermarks(
+                positions.stream()
+                        .map(position ->
+                                position.watermark() == Long.MIN_VALUE && startedSources.contains(position.source())
+                                        ? new SourcePosition(
+                                                position.source(),
+                                                position.partition(),
+                                                position.identity(),
+                                                position.offset(),
+                                                watermark,
+                                                position.generation())
+                                        : position)
+                        .toList(),
+                keyGroupWatermarks,
+                eventTime);
+    }
+
     /** Returns watermarks of which none exceeds {@code maxWatermark} minus its operator's input delay in {@code catalog}. */
     public JobWatermarks lowerWatermarks(long maxWatermark, StateCatalog catalog) {
         List<String> operators = catalog.listDeclaredOperators();

@@ -54,7 +54,9 @@ public final class OperatorConnections {
                     findProducers(declared, consumer).entrySet()) {
                 if (producer.getValue() > storedTiming.predecessors().getOrDefault(producer.getKey(), -1L)) {
                     long watermark = listWatermarks(consumer).max().orElseThrow();
-                    long outputWatermark = computeOutputWatermark(declared, producer.getKey(), producer.getValue());
+                    long sourceWatermark = findSourceWatermark(watermark, storedTiming.inputDelayMillis());
+                    long outputWatermark =
+                            computeOutputWatermark(declared, producer.getKey(), producer.getValue(), sourceWatermark);
                     if (watermark > outputWatermark && watermark < Timer.END_OF_INPUT_MILLIS) {
                         return new LateConnection(producer.getKey(), consumer, outputWatermark, watermark);
                     }
@@ -80,7 +82,8 @@ public final class OperatorConnections {
      * Returns a time below that of all further output of {@code producer}, or {@link Long#MAX_VALUE} if that output is as
      * timely as the sources' records.
      */
-    private long computeOutputWatermark(StateCatalog declared, String producer, long delayMillis) {
+    private long computeOutputWatermark(
+            StateCatalog declared, String producer, long delayMillis, long sourceWatermark) {
         OperatorTiming timing = getTiming(declared, producer);
         if (timing.dependsOnTime() && stored.listOperators().contains(producer)) {
             long watermark = listWatermarks(producer).min().orElseThrow();
@@ -92,17 +95,22 @@ public final class OperatorConnections {
         }
         // Without stored timers, the output depends only on further input.
         long watermark = timing.dependsOnTime() && (delayMillis > 0 || timing.inputDelayMillis() > 0)
-                ? declared.computeInputWatermark(producer, findSourceWatermark())
+                ? declared.computeInputWatermark(producer, sourceWatermark)
                 : Long.MAX_VALUE;
         for (Map.Entry<String, Long> input : findProducers(declared, producer).entrySet()) {
-            watermark = Math.min(watermark, computeOutputWatermark(declared, input.getKey(), input.getValue()));
+            watermark = Math.min(
+                    watermark, computeOutputWatermark(declared, input.getKey(), input.getValue(), sourceWatermark));
         }
         return OperatorTiming.subtractDelay(watermark, delayMillis);
     }
 
-    /** Omits partitions without a watermark, so that an admitted version's new sources do not change the result. */
-    private long findSourceWatermark() {
-        return watermarks.positions().stream()
+    /**
+     * A waiting partition stores no watermark, so it counts with the lowest one that permits {@code consumerWatermark}. Omits
+     * sources without any watermark, so that an admitted version's new sources do not change the result.
+     */
+    private long findSourceWatermark(long consumerWatermark, long inputDelayMillis) {
+        long waitingWatermark = Math.min(consumerWatermark, Long.MAX_VALUE - inputDelayMillis) + inputDelayMillis;
+        return watermarks.fillMissingWatermarks(waitingWatermark).positions().stream()
                 .filter(position -> !position.hasEnded() && position.watermark() != Long.MIN_VALUE)
                 .mapToLong(SourcePosition::watermark)
                 .min()

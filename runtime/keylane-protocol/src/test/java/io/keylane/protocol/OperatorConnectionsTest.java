@@ -133,6 +133,20 @@ class OperatorConnectionsTest {
     }
 
     @Test
+    void refusesAddedDelayWhileWaitingPartitionLimitsWatermark() {
+        var waiting = new SourcePosition("input", 1, "", 0, Long.MIN_VALUE);
+
+        assertThat(findConflictWithPosition(waiting, 501)).contains("watermark=1000", "after 999,");
+        assertThat(findConflictWithPosition(waiting, 500)).isNull();
+    }
+
+    @Test
+    void ignoresSourceWithoutAnyWatermark() {
+        assertThat(findConflictWithPosition(new SourcePosition("added", 0, "", 0, Long.MIN_VALUE), 501))
+                .isNull();
+    }
+
+    @Test
     void refusesReturnOfRemovedWindowBeforeOperatorThatHasAdvanced() {
         addWindow(addWindow(input, "first", 0), "second", 0);
 
@@ -180,6 +194,14 @@ class OperatorConnectionsTest {
                                 new long[] {WATERMARK},
                                 EventTimeState.INITIAL.recordRemovals(List.of(operator), new long[] {1000})))
                 .findConflict(declared);
+    }
+
+    /** Replaces a producer with a delay of 500 ms, whose consumer is at watermark 1000, far below partition 0. */
+    private static @Nullable String findConflictWithPosition(SourcePosition position, long delayMillis) {
+        var watermarks =
+                new JobWatermarks(List.of(POSITIONS.get(0), position), new long[] {1000}, EventTimeState.INITIAL);
+        return new OperatorConnections(new StateCatalog(declareChain("old", 500)), watermarks)
+                .findConflict(declareChain("new", delayMillis));
     }
 
     private static @Nullable String findConflict(List<StateSchema> stored, long watermark, List<StateSchema> declared) {

@@ -3,6 +3,7 @@ package io.keylane.transfer.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.FileOrder;
 import io.keylane.api.connector.FileSignature;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,9 +48,18 @@ public final class ExportFiles implements ImportSource {
     private static final int THREAD_COUNT = Math.min(32, Runtime.getRuntime().availableProcessors());
 
     private record ParsedChunk(
-            ShardEntries entries, String position, int inputBytes, long entryCount, long skippedCount) {}
+            ShardEntries entries,
+            Path file,
+            long offset,
+            String position,
+            int inputBytes,
+            long entryCount,
+            long skippedCount) {}
+
+    private record HeaderFile(Path path, ExportHeader header) {}
 
     private final List<Path> files;
+    private final Path headerPath;
     private final long totalBytes;
     private final ExportHeader header;
     private final ImportOptions options;
@@ -63,6 +74,9 @@ public final class ExportFiles implements ImportSource {
     private long entryCount;
     private long skippedCount;
 
+    /** The number of entries that have been read from {@link #headerPath}, including skipped ones. */
+    private long headerFileEntryCount;
+
     /** Each of {@code paths} is a file, or a directory whose files are read in the order of their names. */
     public ExportFiles(List<Path> paths, JobGraph graph, ImportOptions options) throws IOException {
         this.options = options;
@@ -76,7 +90,9 @@ public final class ExportFiles implements ImportSource {
             byteCount += Files.size(file);
         }
         totalBytes = byteCount;
-        header = findHeader(files);
+        HeaderFile headerFile = findHeader(files);
+        headerPath = headerFile.path();
+        header = headerFile.header();
         catalog = StateCatalog.EMPTY.withSchemas(
                 ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));
         formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
@@ -84,8 +100,8 @@ public final class ExportFiles implements ImportSource {
         var imported = new ImportedWatermarks(header, graph, options.maxWatermark());
         if (!header.isEarlyExport()) {
             imported.checkConnections();
-        } else if (!options.isJobUnchanged()) {
-            EarlyExportGuard.checkJob(header, graph, formats, imported);
+        } else {
+            EarlyExportGuard.checkJob(header, graph, formats, imported, options.isJobUnchanged());
         }
         watermarks = imported.getWatermarks();
         omittedStateIds = options.maxWatermark() == null
@@ -145,14 +161,16 @@ public final class ExportFiles implements ImportSource {
         keyGroupWatermarks = getWatermarks(keyGroupCount);
         entryCount = 0;
         skippedCount = 0;
+        headerFileEntryCount = 0;
         String prefix = getProgressPrefix();
         if (!progress.startsWith(prefix)) {
             return progress.isEmpty();
         }
-        String[] fields = progress.substring(prefix.length()).split(" ", 3);
+        String[] fields = progress.substring(prefix.length()).split(" ", 4);
         entryCount = Long.parseLong(fields[0]);
         skippedCount = Long.parseLong(fields[1]);
-        return chunks.seekPosition(fields[2]);
+        headerFileEntryCount = Long.parseLong(fields[2]);
+        return chunks.seekPosition(fields[3]);
     }
 
     @Override
@@ -167,19 +185,21 @@ public final class ExportFiles implements ImportSource {
             inputBytes += parsed.inputBytes();
             entryCount += parsed.entryCount();
             skippedCount += parsed.skippedCount();
+            if (parsed.file().equals(headerPath)) {
+                // A file that is passed twice counts once.
+                headerFileEntryCount =
+                        (parsed.offset() == 0 ? 0 : headerFileEntryCount) + parsed.entryCount() + parsed.skippedCount();
+            }
         }
-        long totalCount = entryCount + skippedCount;
-        if (totalCount < Objects.requireNonNullElse(header.entryCount(), 0L) && !submitChunks()) {
-            throw new StartupException(
-                    ("The input has %d entries, but its header states entry_count=%d, so a file is truncated or missing. If you"
-                                    + " removed entries on purpose, remove entry_count from the header")
-                            .formatted(totalCount, header.entryCount()));
+        if (!submitChunks()) {
+            checkEntryCount();
         }
         return position == null
                 ? null
                 : new Batch(
                         entries,
-                        getProgressPrefix() + entryCount + " " + skippedCount + " " + position,
+                        getProgressPrefix() + entryCount + " " + skippedCount + " " + headerFileEntryCount + " "
+                                + position,
                         (double) chunks.getReadBytes() / totalBytes,
                         inputBytes);
     }
@@ -188,6 +208,18 @@ public final class ExportFiles implements ImportSource {
     public void close() throws IOException {
         parsers.shutdownNow();
         chunks.close();
+    }
+
+    /** Further entries are accepted only if the header's file is complete, because they could hide a truncation. */
+    private void checkEntryCount() {
+        long expectedCount = Objects.requireNonNullElse(header.entryCount(), 0L);
+        long totalCount = entryCount + skippedCount;
+        if (headerFileEntryCount < expectedCount && totalCount != expectedCount) {
+            throw new StartupException(
+                    ("The input has %d entries, of which %d are in %s, but its header states entry_count=%d, so a file is truncated or missing."
+                                    + " If you removed entries on purpose, or added some to a split export, remove entry_count from the header")
+                            .formatted(totalCount, headerFileEntryCount, headerPath, expectedCount));
+        }
     }
 
     /** Another header, job version or lowering gives the same lines another meaning. */
@@ -231,16 +263,17 @@ public final class ExportFiles implements ImportSource {
         } catch (IllegalArgumentException exception) {
             throw chunk.describeFailure(line.getStart(), String.valueOf(exception.getMessage()));
         }
-        return new ParsedChunk(entries, chunk.position(), chunk.length(), parsedCount, removedCount);
+        return new ParsedChunk(
+                entries, chunk.file(), chunk.offset(), chunk.position(), chunk.length(), parsedCount, removedCount);
     }
 
-    private static ExportHeader findHeader(List<Path> files) throws IOException {
+    private static HeaderFile findHeader(List<Path> files) throws IOException {
         for (Path file : files) {
             try (LineChunks fileChunks = new LineChunks(List.of(file))) {
                 LineChunks.Chunk chunk = fileChunks.readChunk();
                 ExportHeader found = chunk == null ? null : parseFirstLine(chunk);
                 if (found != null) {
-                    return found;
+                    return new HeaderFile(file, found);
                 }
             }
         }
@@ -266,7 +299,7 @@ public final class ExportFiles implements ImportSource {
                     // Batch jobs leave markers such as _SUCCESS, and checksums in hidden files.
                     files.addAll(listFiles(children.filter(
                                     child -> !child.getFileName().toString().matches("[._].*"))
-                            .sorted()
+                            .sorted(Comparator.comparing(child -> FileOrder.createSortKey(path.relativize(child))))
                             .toList()));
                 }
             } else if (Files.isRegularFile(path)) {

@@ -28,9 +28,23 @@ public final class EarlyExportGuard {
         this.graph = graph;
     }
 
-    /** @throws StartupException that names all that the export lacks, and the remedy */
+    /**
+     * Accepts any job if {@code isJobUnchanged}, unless the header's operators disprove that.
+     *
+     * @throws StartupException that names all that the export lacks, and the remedy
+     */
     public static void checkJob(
-            ExportHeader header, JobGraph graph, List<StateFormat> formats, ImportedWatermarks watermarks) {
+            ExportHeader header,
+            JobGraph graph,
+            List<StateFormat> formats,
+            ImportedWatermarks watermarks,
+            boolean isJobUnchanged) {
+        // A listed operator that the job lacks proves no change, because release 0.2.0 listed removed operators too.
+        List<String> unlistedNames =
+                header.operators() == null ? List.of() : new OperatorChanges(header, graph).getUnlistedNames();
+        if (isJobUnchanged && unlistedNames.isEmpty()) {
+            return;
+        }
         var guard = new EarlyExportGuard(header, graph);
         guard.inspectSources();
         guard.inspectStates(formats);
@@ -40,8 +54,12 @@ public final class EarlyExportGuard {
                     .formatted(connection.consumer(), connection.producer()));
         }
         if (!guard.omissions.isEmpty()) {
-            throw new StartupException(
-                    ("The export is of release 0.%d.0, which did not record %s. Run the exported version of the job with this"
+            String prefix = isJobUnchanged
+                    ? "--unchanged-job does not apply, because the header does not list operator='%s'. "
+                            .formatted(unlistedNames.get(0))
+                    : "";
+            throw new StartupException(prefix
+                    + ("The export is of release 0.%d.0, which did not record %s. Run the exported version of the job with this"
                                     + " release, on its cluster's data or a savepoint, and export again. If only the export remains,"
                                     + " import it for that version with its offsets and --unchanged-job, and change the job afterwards")
                             .formatted(header.getFormatVersion(), String.join("; ", guard.omissions)));

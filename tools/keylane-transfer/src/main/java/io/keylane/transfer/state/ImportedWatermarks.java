@@ -34,6 +34,7 @@ public final class ImportedWatermarks {
     /** Whether the operators that the header does not list start without a watermark. */
     private final boolean isExtended;
 
+    private final long minWatermark;
     private final JobWatermarks watermarks;
 
     /** @throws StartupException if the job's sources would be unread or late */
@@ -41,8 +42,7 @@ public final class ImportedWatermarks {
         this.header = header;
         this.graph = graph;
         catalog = StateCatalog.EMPTY.withSchemas(StateSchema.describeGraph(graph));
-        long minWatermark =
-                Math.min(header.getMinWatermark(), Objects.requireNonNullElse(maxWatermark, Long.MAX_VALUE));
+        minWatermark = Math.min(header.getMinWatermark(), Objects.requireNonNullElse(maxWatermark, Long.MAX_VALUE));
         List<SourcePosition> positions = header.toPositions(minWatermark);
         isExtended = new OperatorChanges(header, graph).needsCatchUp(positions, minWatermark);
 
@@ -99,7 +99,8 @@ public final class ImportedWatermarks {
                         new StateSchema(name, "", StateSchema.Kind.TIMERS, "", "", "", State.NO_EXPIRY, false, timing));
             }
         }
-        return new OperatorConnections(new StateCatalog(stored), watermarks).findLateConnection(catalog);
+        return new OperatorConnections(new StateCatalog(stored), watermarks.fillMissingWatermarks(minWatermark))
+                .findLateConnection(catalog);
     }
 
     /** A cleanup watermark exceeds its operator's watermark by at most 1 ms, between two timers of one time. */

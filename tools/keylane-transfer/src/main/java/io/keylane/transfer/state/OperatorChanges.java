@@ -48,6 +48,10 @@ final class OperatorChanges {
         }
     }
 
+    List<String> getUnlistedNames() {
+        return unlistedNames;
+    }
+
     /**
      * Returns whether an added operator must start without a watermark, because its input is behind {@code minWatermark}.
      *

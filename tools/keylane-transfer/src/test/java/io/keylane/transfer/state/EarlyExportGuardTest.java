@@ -152,9 +152,20 @@ class EarlyExportGuardTest {
         JobGraph graph = new JobGraph();
         addWindow(addFunction(addSource(graph, "input"), "op", 0), "counts", 0);
 
-        assertRefused(SECOND_RELEASE.replace("'op'", "'counts'"), graph, "window parameters of 'counts/windows'");
-        assertRefused(SECOND_RELEASE.replace("'op'", "'renamed'"), graph, "window parameters of 'counts/windows'");
+        String cause = "window parameters of 'counts/windows'";
+        assertRefused(SECOND_RELEASE.replace("'op'", "'op'},{'name':'counts'"), graph, cause);
+        assertRefusedAsChanged(SECOND_RELEASE.replace("'op'", "'counts'"), graph, cause);
+        assertRefusedAsChanged(SECOND_RELEASE.replace("'op'", "'renamed'"), graph, cause);
         assertAccepted(SECOND_RELEASE, graph);
+    }
+
+    @Test
+    void refusesLateConnectionFromUnlistedOperatorDespiteUnchangedJobOption() {
+        JobGraph graph = new JobGraph();
+        addFunction(addFunction(addSource(graph, "input"), "op", 1000), "next", 0);
+
+        assertRefusedAsChanged(
+                SECOND_RELEASE.replace("'op'", "'next'"), graph, "whether operator='next' consumed the output of 'op'");
     }
 
     @Test
@@ -194,6 +205,13 @@ class EarlyExportGuardTest {
         assertThat(importWatermarks(directory, header, graph, new ImportOptions(null, true))
                         .keyGroupWatermarks())
                 .containsExactly(100);
+    }
+
+    private void assertRefusedAsChanged(String header, JobGraph graph, String expectedCause) {
+        assertThatThrownBy(() -> importWatermarks(directory, header, graph, ImportOptions.DEFAULT))
+                .hasMessageContainingAll(expectedCause, "export again", "--unchanged-job");
+        assertThatThrownBy(() -> importWatermarks(directory, header, graph, new ImportOptions(null, true)))
+                .hasMessageContainingAll(expectedCause, "does not list operator='op'");
     }
 
     private void assertAccepted(String header, JobGraph graph) throws IOException {

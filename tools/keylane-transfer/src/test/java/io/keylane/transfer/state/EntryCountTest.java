@@ -20,6 +20,7 @@ import io.keylane.protocol.format.StorageKeys;
 import io.keylane.transfer.load.ExportFiles;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +63,41 @@ class EntryCountTest {
         assertThat(importLines(List.of(header, lines.get(1), lines.get(1)))).isEqualTo("2 entries");
         assertThat(importLines(List.of(header, "{'is_removed':true}"))).contains("1 of removed states");
         assertThatThrownBy(() -> importLines(List.of(header, "", header))).hasMessageContaining("has 0 entries");
+    }
+
+    @Test
+    void refusesTruncatedExportWithAdditionalFile() throws IOException {
+        List<String> lines = exportEntries(() -> 3, "text");
+        Path truncated = Files.write(directory.resolve("truncated"), lines.subList(0, 3));
+        Path additional = Files.write(directory.resolve("additional"), lines.subList(1, 3));
+
+        for (Path other : List.of(additional, truncated)) {
+            assertThatThrownBy(() -> importPaths(truncated, other))
+                    .hasMessageContainingAll("has 4 entries", "2 are in " + truncated, "entry_count=3");
+        }
+    }
+
+    @Test
+    void acceptsSplitOrExtendedExportInAnyOrder() throws IOException {
+        List<String> lines = exportEntries(() -> 3, "text");
+        Path complete = Files.write(directory.resolve("complete"), lines);
+        Path first = Files.write(directory.resolve("first"), lines.subList(0, 2));
+        Path second = Files.write(directory.resolve("second"), lines.subList(2, 4));
+
+        assertThat(importPaths(first, second)).isEqualTo("3 entries");
+        assertThat(importPaths(second, first)).isEqualTo("3 entries");
+        assertThat(importPaths(complete, second)).isEqualTo("5 entries");
+        assertThat(importPaths(second, complete)).isEqualTo("5 entries");
+    }
+
+    /** The import reports the first malformed line in its order of reading. */
+    @Test
+    void readsPartsInOrderOfNamesWithNumbersByValue() throws IOException {
+        Files.write(directory.resolve("part-0"), exportEntries(() -> 1, "text"));
+        Files.writeString(directory.resolve("part-9"), "malformed");
+        Files.writeString(directory.resolve("part-10"), "malformed");
+
+        assertThatThrownBy(() -> importPaths(directory)).hasMessageContaining("part-9:1");
     }
 
     @Test
@@ -114,6 +150,14 @@ class EntryCountTest {
         ExportFiles source = openExport(directory, String.join("\n", lines) + "\n", graph, ImportOptions.DEFAULT);
         assertThat(source.seekProgress(progress, 1)).isTrue();
         return source;
+    }
+
+    private String importPaths(Path... paths) throws IOException {
+        try (var source = new ExportFiles(List.of(paths), graph, ImportOptions.DEFAULT)) {
+            assertThat(source.seekProgress("", 1)).isTrue();
+            source.readBatch();
+            return source.describeCounts();
+        }
     }
 
     private String importLines(List<String> lines) throws IOException {

@@ -54,6 +54,21 @@ class ImportedConnectionTest {
     }
 
     @Test
+    void limitsLoweringToWatermarkThatWaitingPartitionPermitted() throws IOException {
+        JobGraph exported = new JobGraph();
+        addWindow(addSource(exported, "input"), "second", 0);
+        var positions = List.of(POSITIONS.get(0), new SourcePosition("input", 1, "topic", 0, Long.MIN_VALUE));
+        ObjectNode header = exportHeader(
+                createCatalog(exported), new JobWatermarks(positions, new long[] {1000}, EventTimeState.INITIAL));
+
+        assertThatThrownBy(() -> importJob(header, createChain(true, 500)))
+                .hasMessageContaining("--lower-watermark=1000,");
+        var lowered = importWatermarks(directory, header, createChain(true, 500), new ImportOptions(1000L, false));
+        assertThat(lowered.eventTime().getEffectiveWatermark("second", 0, lowered.keyGroupWatermarks()))
+                .isEqualTo(500);
+    }
+
+    @Test
     void acceptsRecordedConnectionOnlyUpToItsDelay() throws IOException {
         ObjectNode header = exportJob(createChain(true, 500), 100_000);
 

@@ -1,4 +1,4 @@
-package io.keylane.files;
+package io.keylane.api.connector;
 
 import java.io.File;
 import java.nio.file.Path;
@@ -6,13 +6,13 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Orders paths by each of their names in turn, with numbers compared by value: {@code day-9} precedes {@code day-10}. */
-final class FileOrder {
+public final class FileOrder {
     private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
 
     private FileOrder() {}
 
     /** Returns a text that sorts like {@code file}, and that no other path has. A number follows its count of digits. */
-    static String createSortKey(Path file) {
+    public static String createSortKey(Path file) {
         String names = file.toString().replace(File.separatorChar, '\0');
         return NUMBER.matcher(names)
                         .replaceAll(number -> String.format(
