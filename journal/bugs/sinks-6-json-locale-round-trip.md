@@ -17,3 +17,4 @@ stored text with a hyphen is read without correction, so it would need a new for
 `AnnotatedInputTest.refusesToWriteLocaleThatCannotBeReadBack` replaces the expected failure, and `storesEachAvailableLocale` shows that no locale of the JDK is refused.
 
 The refusal was first an `InvalidRecordException`. A job that stored one constant locale then turned 100 of 100 valid records into dead letters, so it now fails the attempt.
+Logs then hid the refusal's message, since a factory method of Jackson created the exception. `LocaleCheck` now creates it.

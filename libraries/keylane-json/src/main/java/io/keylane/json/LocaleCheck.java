@@ -43,6 +43,15 @@ final class LocaleCheck extends BeanSerializerModifier {
                 : serializer;
     }
 
+    /** Its message has no data. */
+    static final class UnreadableLocaleException extends InvalidDefinitionException {
+        private static final long serialVersionUID = 1;
+
+        UnreadableLocaleException(JsonGenerator generator, JavaType type) {
+            super(generator, UNREADABLE_LOCALE, type);
+        }
+    }
+
     private static final class CheckedSerializer extends StdScalarSerializer<Locale> {
         private static final long serialVersionUID = 1;
 
@@ -57,8 +66,7 @@ final class LocaleCheck extends BeanSerializerModifier {
         public void serialize(Locale locale, JsonGenerator generator, SerializerProvider provider) throws IOException {
             if (!canReadBack(locale)) {
                 // The job has built this locale, so its record may be valid.
-                throw InvalidDefinitionException.from(
-                        generator, UNREADABLE_LOCALE, provider.constructType(Locale.class));
+                throw new UnreadableLocaleException(generator, provider.constructType(Locale.class));
             } else if (isMapKey) {
                 generator.writeFieldName(locale.toString());
             } else {

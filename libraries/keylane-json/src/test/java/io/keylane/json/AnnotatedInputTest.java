@@ -207,7 +207,8 @@ class AnnotatedInputTest {
             for (var value : List.of(new Locales(locale, Map.of()), new Locales(Locale.US, createNames(locale)))) {
                 assertThatThrownBy(() -> serializer.toBytes(value))
                         .isExactlyInstanceOf(IllegalArgumentException.class)
-                        .hasMessageContaining("Locale.toString");
+                        .hasMessageContaining("Locale.toString")
+                        .hasCauseInstanceOf(LocaleCheck.UnreadableLocaleException.class);
             }
         }
     }
