@@ -113,6 +113,24 @@ final class PlanningTest {
         int[] readers = layout.partitionReaders();
         assertThat(IntStream.range(0, keyGroupCount))
                 .allMatch(keyGroup -> owners[keyGroup] / 10 == readers[keyGroup % partitionCount] / 10);
+        // Apart from adopted partitions, an adopter exceeds its worker's least loaded task by at most one key group.
+        LoadProfile profile = LoadHistory.EMPTY.estimateProfile(keyGroupCount, positions);
+        double[] taskLoads = profile.computeTaskLoads(layout);
+        for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+            if (even.keyGroupOwners()[keyGroup] < 10) {
+                int firstTask = owners[keyGroup] / 10 * 10;
+                double minLoad = Arrays.stream(taskLoads, firstTask, firstTask + 10)
+                        .min()
+                        .orElseThrow();
+                int adopter = owners[keyGroup];
+                double adoptedPartitionLoad = IntStream.range(0, partitionCount)
+                        .filter(index -> even.partitionReaders()[index] < 10 && readers[index] == adopter)
+                        .mapToDouble(index -> profile.partitionLoads()[index])
+                        .sum();
+                assertThat(taskLoads[adopter] - adoptedPartitionLoad - minLoad)
+                        .isLessThan(1.001 * profile.keyGroupLoads()[keyGroup]);
+            }
+        }
         if (workerCount > 2) {
             assertThat(Arrays.stream(readers).filter(task -> task < 10))
                     .as("partitions of the slow worker")

@@ -55,7 +55,10 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     private @Nullable JobRecord job;
     private @Nullable JobModel model;
 
-    public PromiseChecker(Program program, InputGenerator input) {
+    private final boolean isElastic;
+
+    public PromiseChecker(Program program, InputGenerator input, boolean isElastic) {
+        this.isElastic = isElastic;
         this.program = program;
         this.input = input;
     }
@@ -80,6 +83,10 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             continueAfterRestore(revision.getCompleted());
         }
         restarts.checkRevision(revision);
+        if (!isElastic && !revision.recoveryPoint().isAligned()) {
+            throw new PromiseViolation(
+                    P2, "checkpoint=%s is unaligned without checkpoint.mode=elastic", revision.getCompleted());
+        }
         boolean isPartial = job != null
                 && revision.recoveryPoint().partialCount() > job.recoveryPoint().partialCount();
         if (job != null && !revision.recoveryPoint().isAligned()) {

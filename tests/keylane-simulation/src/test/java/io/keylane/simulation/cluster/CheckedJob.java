@@ -1,5 +1,6 @@
 package io.keylane.simulation.cluster;
 
+import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
@@ -44,7 +45,10 @@ public final class CheckedJob {
         this.generator =
                 new InputGenerator(input, cluster.getSimulation().createRandom(), cluster.getSimulation()::getNanos);
         this.destination = destination;
-        this.checker = new PromiseChecker(cluster.getConfiguration().program(), generator);
+        this.checker = new PromiseChecker(
+                cluster.getConfiguration().program(),
+                generator,
+                cluster.getConfiguration().coordinator().checkpoints().mode() == CheckpointMode.ELASTIC);
         cluster.getLog().addCommitObserver(command -> {
             if (command.jobName().equals(name)
                     || (command.change() instanceof Change.FinishImport
