@@ -23,6 +23,10 @@
     </dependency>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-example-fraud</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-avro</artifactId>
     </dependency>
     <dependency>

@@ -2,17 +2,24 @@ package io.keylane.stateclient;
 
 import io.keylane.protocol.CheckpointId;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 
 /** One task's share of a {@link ReplicaReader}: its limit of reads in flight and its meters. */
 final class RemoteStateClient implements StateClient {
     /** The latency of one in this many reads is recorded. */
     private static final int LATENCY_SAMPLE_INTERVAL = 61;
 
+    private static final int PREFETCH_COUNT = 64;
+
     private final int maxReadsInFlight;
     private final EntryReader entryReader;
     private final PageReader pageReader;
     private final ClientMeters meters;
-    private final ArrayDeque<Read> waitingReads = new ArrayDeque<>();
+    private ArrayDeque<Read> waitingReads = new ArrayDeque<>();
+    /** Consumes the loads that only serve as prefetches. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
     private long startedReadCount;
     private long completedReadCount;
     private boolean isWaitingForSlots;
@@ -33,7 +40,12 @@ final class RemoteStateClient implements StateClient {
     @Override
     public void flushReads() {
         if (!waitingReads.isEmpty() && !isClosed) {
+            int readCount = waitingReads.size();
             startWaitingReads(entryReader.getNanos());
+            if (!isWaitingForSlots) {
+                // A store into an old array would cost a memory fence.
+                waitingReads = new ArrayDeque<>(readCount);
+            }
             meters.recordPeakInFlight(getInFlightCount());
             entryReader.requestFlush();
         }
@@ -104,8 +116,22 @@ final class RemoteStateClient implements StateClient {
         return startedReadCount - completedReadCount;
     }
 
+    /** Loads the next reads and their keys in a short loop, so that the cache misses overlap. */
+    private void prefetchWaitingReads() {
+        int bits = 0;
+        Iterator<Read> reads = waitingReads.iterator();
+        for (int count = 0; count < PREFETCH_COUNT && reads.hasNext(); count++) {
+            Read read = reads.next();
+            bits += read.getShard() + read.getKey().length;
+        }
+        prefetchSink += bits;
+    }
+
     private void startWaitingReads(long nowNanos) {
         while (!waitingReads.isEmpty() && getInFlightCount() < maxReadsInFlight) {
+            if (startedReadCount % PREFETCH_COUNT == 0) {
+                prefetchWaitingReads();
+            }
             entryReader.startRead(waitingReads.removeFirst(), this, nowNanos);
             startedReadCount++;
         }

@@ -49,7 +49,7 @@ class PlantedBugTest {
                         "never shrink the cache",
                         "P5",
                         new Mutation(
-                                "engine.task.TaskComponents",
+                                "engine.task.TaskState",
                                 "fragment.getIndex(), limits.stateCacheBytes())",
                                 "fragment.getIndex(), 1 << 24)")),
                 createCase(

@@ -6,7 +6,6 @@ import io.keylane.api.state.State;
 import io.keylane.engine.cache.DirtyEntries;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.protocol.format.Entries;
-import io.keylane.protocol.format.EntryCursor;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -30,7 +29,7 @@ public class StateCacheBenchmark extends EngineBenchmark {
     private final byte[] value = new byte[32];
     private final ByteWriter writer = new ByteWriter();
     private final ByteReader reader = new ByteReader(value);
-    private final EntryCursor entry = new EntryCursor();
+
     private long epoch;
 
     @Benchmark
@@ -50,7 +49,7 @@ public class StateCacheBenchmark extends EngineBenchmark {
                 updateEntry(dirty, hashes[index], keys[index]);
             }
         }
-        cache.copyDirtyEntries(dirty, shard -> writer);
+        cache.forEachDirtyEntry(dirty, (shard, array, offset, length) -> writer.writeBytes(array, offset, length));
         cache.completeCheckpoint(epoch);
         cache.evictPages(0);
     }
@@ -60,8 +59,7 @@ public class StateCacheBenchmark extends EngineBenchmark {
         writer.truncate(0);
         Entries.writeKey(writer, key, 0, key.length);
         Entries.writeCell(writer, value, 0, value.length, State.NO_EXPIRY);
-        entry.readEntry(reader.reset(writer.getArray(), 0, writer.getSize()));
-        cache.writeEntry(dirty, 0, writer.getArray(), 0, entry);
+        cache.writeEntry(dirty, 0, hash, writer.getArray(), 0, writer.getSize());
         if (!cache.findCell(hash, key, reader)) {
             throw new IllegalStateException("A written entry is not cached");
         }

@@ -24,7 +24,10 @@ public final class ByteReader {
 
     /** Points this reader at another range, and returns it. */
     public ByteReader reset(byte[] newArray, int offset, int length) {
-        array = newArray;
+        if (array != newArray) {
+            // Storing a reference can cost a memory fence.
+            array = newArray;
+        }
         position = Objects.checkFromIndexSize(offset, length, newArray.length);
         limit = offset + length;
         return this;

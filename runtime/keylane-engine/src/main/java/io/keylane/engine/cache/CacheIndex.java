@@ -1,103 +1,200 @@
 package io.keylane.engine.cache;
 
-/** An open-addressing multimap from non-negative hashes to entry addresses, without an object per entry. */
+/**
+ * A hash table of entry addresses. Hashes are non-negative. A lookup usually reads one bucket, which is one cache line.
+ *
+ * <pre>
+ * bucket:  control word, 7 slots
+ * control: one tag byte per slot, which is 0 if the slot is free; then the number of entries that overflowed the bucket
+ * slot:    hash (32 bits), address (32 bits)
+ * </pre>
+ *
+ * <p>Eviction does not visit the index. Addresses are positions in a ring, so a slot is stale if its address precedes
+ * {@code oldestAddress}. Lookups ignore stale slots, and an insertion frees those of a full bucket.
+ */
 final class CacheIndex {
     static final int NO_SLOT = -1;
+    /** The last quarter of the ring, before {@code oldestAddress}, is stale. */
+    static final int STALE_ADDRESS_BITS = 30;
 
-    private static final int MIN_CAPACITY = 16;
-    private static final long OCCUPIED = Long.MIN_VALUE;
+    private static final int BUCKET_WORDS = 8;
+    /** With the array header, this aligns the buckets of a humongous array to cache lines. */
+    private static final int PADDING_WORDS = 6;
 
-    /** Each slot is 0, or {@code OCCUPIED | hash << 32 | address}. */
-    private long[] slots = new long[MIN_CAPACITY];
+    private static final int MAX_ENTRIES_PER_BUCKET = 5;
+    private static final long TAG_LOW_BITS = 0x0001010101010101L;
+    private static final long TAG_HIGH_BITS = 0x0080808080808080L;
+    private static final int OVERFLOW_SHIFT = 56;
+    /** A count that reaches this stays there. */
+    private static final int MAX_OVERFLOW_COUNT = 0xff;
 
+    private long[] words = new long[PADDING_WORDS + BUCKET_WORDS];
+    private int bucketCount = 1;
+    /** Without stale slots. */
     private int entryCount;
 
-    /** Returns the first slot with {@code hash}, or {@link #NO_SLOT}. */
-    int findFirstSlot(int hash) {
-        return findSlot(hash, hash);
+    private int oldestAddress;
+
+    /** Returns the slot of the entry with the given key, or {@link #NO_SLOT}. */
+    int findSlot(int hash, PageLog pages, byte[] key, int keyOffset, int keyLength) {
+        long tags = getTag(hash) * TAG_LOW_BITS;
+        int probeCount = 0;
+        long control;
+        do {
+            int bucket = getBucket(hash + probeCount);
+            control = words[bucket];
+            long difference = control ^ tags;
+            // The subtraction also matches a few other tags, but never a free slot.
+            for (long matches = (difference - TAG_LOW_BITS) & ~difference & TAG_HIGH_BITS;
+                    matches != 0;
+                    matches &= matches - 1) {
+                int slot = getFirstSlot(bucket, matches);
+                int address = getAddress(slot);
+                if (getHash(words[slot]) == hash
+                        && !isStale(address)
+                        && pages.getPage(address).hasKey(PageLog.getOffset(address), key, keyOffset, keyLength)) {
+                    return slot;
+                }
+            }
+        } while (control >>> OVERFLOW_SHIFT != 0 && ++probeCount < bucketCount);
+        return NO_SLOT;
     }
 
-    int findNextSlot(int hash, int slot) {
-        return findSlot(hash, slot + 1);
-    }
-
-    /** Loads the first slot of the probe sequence of {@code hash}, and returns bits of it. */
-    int touchSlot(int hash) {
-        return (int) slots[hash & (slots.length - 1)];
+    /** Loads the buckets of {@code hashes}, stores the probable addresses of their entries, and returns the number of those. */
+    int prefetchBuckets(int[] hashes, int hashCount, long[] controls, int[] addresses) {
+        for (int position = 0; position < hashCount; position++) {
+            controls[position] = words[getBucket(hashes[position])];
+        }
+        int addressCount = 0;
+        for (int position = 0; position < hashCount; position++) {
+            int hash = hashes[position];
+            long difference = controls[position] ^ (getTag(hash) * TAG_LOW_BITS);
+            // Without a match, this takes the last slot. A branch would be mispredicted for every other hash.
+            long matches =
+                    ((difference - TAG_LOW_BITS) & ~difference & TAG_HIGH_BITS) | Long.highestOneBit(TAG_HIGH_BITS);
+            long slotWord = words[getFirstSlot(getBucket(hash), matches)];
+            addresses[addressCount] = (int) slotWord;
+            addressCount += ((getHash(slotWord) ^ hash) - 1) >>> 31;
+            controls[position] = words[getBucket(hash + Long.signum(controls[position] >>> OVERFLOW_SHIFT))];
+        }
+        return addressCount;
     }
 
     int getAddress(int slot) {
-        return (int) slots[slot];
+        return (int) words[slot];
     }
 
     void setAddress(int slot, int hash, int address) {
-        slots[slot] = packSlot(hash, address);
+        words[slot] = ((long) hash << Integer.SIZE) | Integer.toUnsignedLong(address);
     }
 
     void addEntry(int hash, int address) {
-        if (++entryCount > slots.length / 8 * 5) {
-            resize(slots.length * 2);
+        if (++entryCount > bucketCount * MAX_ENTRIES_PER_BUCKET) {
+            resizeTable(bucketCount * 2);
         }
-        insertSlot(packSlot(hash, address));
+        insertEntry(hash, address);
     }
 
-    void removeEntry(int hash, int address) {
-        int mask = slots.length - 1;
-        int gap = findFirstSlot(hash);
-        while (getAddress(gap) != address) {
-            gap = findNextSlot(hash, gap);
-        }
-        // Shifts back each following slot whose probe sequence passes the gap.
-        for (int slot = (gap + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
-            if (((slot - getHash(slots[slot])) & mask) >= ((slot - gap) & mask)) {
-                slots[gap] = slots[slot];
-                gap = slot;
+    void removeEntry(int slot) {
+        freeSlot(slot - (slot - PADDING_WORDS) % BUCKET_WORDS, slot);
+        entryCount--;
+    }
+
+    /** Makes the {@code evictedCount} entries before {@code newOldestAddress} stale. It advances by one page. */
+    void evictEntries(int newOldestAddress, int evictedCount) {
+        boolean startsQuarter = (oldestAddress ^ newOldestAddress) >>> STALE_ADDRESS_BITS != 0;
+        oldestAddress = newOldestAddress;
+        entryCount -= evictedCount;
+        if (entryCount < bucketCount && bucketCount > 1) {
+            resizeTable(Math.max(1, Integer.highestOneBit(entryCount)));
+        } else if (startsQuarter) {
+            // The addresses of the previous quarter start to count as valid again.
+            for (int bucket = PADDING_WORDS; bucket < words.length; bucket += BUCKET_WORDS) {
+                freeStaleSlots(bucket);
             }
-        }
-        slots[gap] = 0;
-        if (--entryCount < slots.length / 8 && slots.length > MIN_CAPACITY) {
-            resize(slots.length / 2);
         }
     }
 
     long getByteCount() {
-        return (long) slots.length * Long.BYTES;
+        return (long) bucketCount * BUCKET_WORDS * Long.BYTES;
     }
 
-    private int findSlot(int hash, int start) {
-        int mask = slots.length - 1;
-        for (int slot = start & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
-            if (getHash(slots[slot]) == hash) {
-                return slot;
+    private boolean isStale(int address) {
+        return (oldestAddress - 1 - address) >>> STALE_ADDRESS_BITS == 0;
+    }
+
+    private void insertEntry(int hash, int address) {
+        for (int probeCount = 0; ; probeCount++) {
+            int bucket = getBucket(hash + probeCount);
+            if ((~words[bucket] & TAG_HIGH_BITS) == 0) {
+                freeStaleSlots(bucket);
+            }
+            long free = ~words[bucket] & TAG_HIGH_BITS;
+            if (free != 0) {
+                int slot = getFirstSlot(bucket, free);
+                words[bucket] |= getTag(hash) << getTagShift(bucket, slot);
+                setAddress(slot, hash, address);
+                return;
+            }
+            addOverflowCount(bucket, 1);
+        }
+    }
+
+    private void freeStaleSlots(int bucket) {
+        long stale = 0;
+        for (int index = 0; index < BUCKET_WORDS - 1; index++) {
+            stale |= (isStale(getAddress(bucket + 1 + index)) ? 0x80L : 0) << (Byte.SIZE * index);
+        }
+        for (stale &= words[bucket]; stale != 0; stale &= stale - 1) {
+            freeSlot(bucket, getFirstSlot(bucket, stale));
+        }
+    }
+
+    private void freeSlot(int bucket, int slot) {
+        words[bucket] &= ~(0xffL << getTagShift(bucket, slot));
+        for (int probe = getHash(words[slot]); getBucket(probe) != bucket; probe++) {
+            addOverflowCount(getBucket(probe), -1);
+        }
+    }
+
+    private void addOverflowCount(int bucket, long change) {
+        if (words[bucket] >>> OVERFLOW_SHIFT != MAX_OVERFLOW_COUNT) {
+            words[bucket] += change << OVERFLOW_SHIFT;
+        }
+    }
+
+    private void resizeTable(int newBucketCount) {
+        long[] oldWords = words;
+        words = new long[PADDING_WORDS + newBucketCount * BUCKET_WORDS];
+        bucketCount = newBucketCount;
+        for (int bucket = PADDING_WORDS; bucket < oldWords.length; bucket += BUCKET_WORDS) {
+            for (long used = oldWords[bucket] & TAG_HIGH_BITS; used != 0; used &= used - 1) {
+                long slotWord = oldWords[getFirstSlot(bucket, used)];
+                if (!isStale((int) slotWord)) {
+                    insertEntry(getHash(slotWord), (int) slotWord);
+                }
             }
         }
-        return NO_SLOT;
     }
 
-    private void insertSlot(long value) {
-        int mask = slots.length - 1;
-        int slot = getHash(value) & mask;
-        while (slots[slot] != 0) {
-            slot = (slot + 1) & mask;
-        }
-        slots[slot] = value;
+    private int getBucket(int probe) {
+        return PADDING_WORDS + (probe & (bucketCount - 1)) * BUCKET_WORDS;
     }
 
-    private void resize(int capacity) {
-        long[] oldSlots = slots;
-        slots = new long[capacity];
-        for (long value : oldSlots) {
-            if (value != 0) {
-                insertSlot(value);
-            }
-        }
+    /** Returns the slot of the lowest tag that has a bit in {@code tagBits}. */
+    private static int getFirstSlot(int bucket, long tagBits) {
+        return bucket + 1 + (Long.numberOfTrailingZeros(tagBits) >>> 3);
     }
 
-    private static long packSlot(int hash, int address) {
-        return OCCUPIED | ((long) hash << 32) | Integer.toUnsignedLong(address);
+    private static int getTagShift(int bucket, int slot) {
+        return (slot - bucket - 1) * Byte.SIZE;
     }
 
-    private static int getHash(long value) {
-        return (int) (value >>> 32) & Integer.MAX_VALUE;
+    private static long getTag(int hash) {
+        return 0x80 | (hash >>> 24);
+    }
+
+    private static int getHash(long slotWord) {
+        return (int) (slotWord >>> Integer.SIZE);
     }
 }

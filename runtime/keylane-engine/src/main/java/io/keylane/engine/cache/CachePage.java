@@ -1,8 +1,10 @@
 package io.keylane.engine.cache;
 
+import io.keylane.protocol.format.Entries;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Consecutive cache entries, which are evicted together.
@@ -39,6 +41,8 @@ final class CachePage {
     long pinEpoch;
 
     int size;
+    /** The entries without {@link #UNINDEXED}. */
+    int indexedCount;
 
     CachePage(int id, byte[] bytes, long logPosition) {
         this.id = id;
@@ -54,6 +58,7 @@ final class CachePage {
         LONG_VIEW.set(bytes, offset + EPOCH_OFFSET, epoch);
         INT_VIEW.set(bytes, offset + SHARD_OFFSET, shard << FLAG_BITS);
         size += HEADER_BYTES + capacity;
+        indexedCount++;
         return offset;
     }
 
@@ -81,7 +86,16 @@ final class CachePage {
         return ((int) INT_VIEW.get(bytes, offset + SHARD_OFFSET) & flag) != 0;
     }
 
-    void addFlags(int offset, int flags) {
+    /** Marks an indexed entry as {@link #UNINDEXED}. */
+    void unindexEntry(int offset, boolean isOverwritten) {
+        int flags = isOverwritten ? UNINDEXED | OVERWRITTEN : UNINDEXED;
         INT_VIEW.set(bytes, offset + SHARD_OFFSET, (int) INT_VIEW.get(bytes, offset + SHARD_OFFSET) | flags);
+        indexedCount--;
+    }
+
+    boolean hasKey(int offset, byte[] key, int keyOffset, int keyLength) {
+        int start = Entries.getKeyOffset(bytes, offset + HEADER_BYTES);
+        int end = start + Entries.getKeyLength(bytes, offset + HEADER_BYTES);
+        return Arrays.equals(bytes, start, end, key, keyOffset, keyOffset + keyLength);
     }
 }

@@ -17,6 +17,8 @@ public final class DirtyEntries {
     int[] addresses = new int[64];
     int addressCount;
     long byteCount;
+    /** The entries that will be staged. */
+    int entryCount;
 
     public DirtyEntries(long epoch) {
         this.epoch = epoch;
@@ -26,12 +28,12 @@ public final class DirtyEntries {
         return byteCount;
     }
 
-    /** Returns the number of cache entries. One that is overwritten in place counts once. */
     public int getEntryCount() {
-        return addressCount;
+        return entryCount;
     }
 
     void addDeletes(UncachedDeletes deletes) {
+        entryCount += deletes.entryCount();
         uncachedDeletes.add(deletes);
         byteCount += deletes.entries().getSize();
     }
@@ -42,5 +44,6 @@ public final class DirtyEntries {
         }
         addresses[addressCount++] = address;
         byteCount += entryBytes;
+        entryCount++;
     }
 }

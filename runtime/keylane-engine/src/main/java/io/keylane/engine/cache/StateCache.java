@@ -6,10 +6,7 @@ import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -26,9 +23,12 @@ import java.util.function.IntToLongFunction;
  *   <li>An entry has one version per epoch that wrote it; the index points to the newest.
  *   <li>The last write of an entry that is not cached is at or below {@link #getEvictedEpoch}, unless {@link
  *       #hasDeletedPrefix} is true for it. Such a prefix is pinned like a write, and is evicted before any later write.
+ *   <li>A queued write is applied before any other access to its entry, and before eviction.
  * </ul>
  */
 public final class StateCache {
+    public static final int MAX_PREFETCH_COUNT = 128;
+
     private static final int CACHE_LINE_BYTES = 64;
     private static final int CACHED_DELETE_DIVISOR = 128;
 
@@ -41,12 +41,14 @@ public final class StateCache {
     }
 
     private final long budgetBytes;
-    private final int[] prefetchAddresses = new int[128];
+    private final int[] prefetchAddresses = new int[MAX_PREFETCH_COUNT];
+    private final long[] prefetchControls = new long[MAX_PREFETCH_COUNT];
     private final PageLog pages;
     private final CacheIndex index = new CacheIndex();
     private final ArrayDeque<DeletedPrefix> deletedPrefixes = new ArrayDeque<>();
 
     private final ByteWriter entryWriter = new ByteWriter();
+    private final WriteQueue writeQueue = new WriteQueue();
     private long newestEpoch;
     private long completedEpoch;
     private long evictedEpoch;
@@ -102,12 +104,18 @@ public final class StateCache {
      * epoch that {@code getValidEpoch} returns for its shard, which is {@link Long#MIN_VALUE} for that of another task.
      */
     void rollBack(long parentEpoch, IntToLongFunction getValidEpoch) {
+        flushWrites();
         for (CachePage page : pages.getPages()) {
             for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
                 if (!page.hasFlag(offset, CachePage.UNINDEXED)
                         && page.getEpoch(offset) > getValidEpoch.applyAsLong(page.getShard(offset))) {
-                    page.addFlags(offset, CachePage.UNINDEXED);
-                    index.removeEntry(page.getHash(offset), PageLog.getAddress(page, offset));
+                    int bodyOffset = offset + CachePage.HEADER_BYTES;
+                    page.unindexEntry(offset, false);
+                    index.removeEntry(findSlot(
+                            page.getHash(offset),
+                            page.bytes,
+                            Entries.getKeyOffset(page.bytes, bodyOffset),
+                            Entries.getKeyLength(page.bytes, bodyOffset)));
                 }
             }
             page.pinEpoch = parentEpoch;
@@ -124,20 +132,15 @@ public final class StateCache {
      */
     public void prefetchEntries(int[] hashes, int hashCount) {
         int bits = 0;
-        for (int position = 0; position < hashCount; position++) {
-            bits += index.touchSlot(hashes[position]);
-        }
-        int addressCount = 0;
-        for (int position = 0; position < hashCount && addressCount < prefetchAddresses.length; position++) {
-            int slot = index.findFirstSlot(hashes[position]);
-            if (slot != CacheIndex.NO_SLOT) {
-                prefetchAddresses[addressCount++] = index.getAddress(slot);
-            }
-        }
+        int addressCount = index.prefetchBuckets(hashes, hashCount, prefetchControls, prefetchAddresses);
         for (int position = 0; position < addressCount; position++) {
-            byte[] bytes = pages.getPage(prefetchAddresses[position]).bytes;
-            int offset = PageLog.getOffset(prefetchAddresses[position]);
-            bits += bytes[offset] + bytes[Math.min(offset + CACHE_LINE_BYTES, bytes.length - 1)];
+            CachePage page = pages.findPage(prefetchAddresses[position]);
+            if (page != null) {
+                int offset = PageLog.getOffset(prefetchAddresses[position]);
+                int lastOffset = page.bytes.length - 1;
+                bits += page.bytes[Math.min(offset, lastOffset)]
+                        + page.bytes[Math.min(offset + CACHE_LINE_BYTES, lastOffset)];
+            }
         }
         prefetchSink += bits;
     }
@@ -155,7 +158,7 @@ public final class StateCache {
 
             int bodyOffset = offset + CachePage.HEADER_BYTES;
             int length = Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset;
-            page.addFlags(offset, CachePage.UNINDEXED);
+            page.unindexEntry(offset, false);
             int copy = appendEntry(hash, page.getShard(offset), completedEpoch, page.bytes, bodyOffset, length, length);
             index.setAddress(slot, hash, copy);
         } else {
@@ -190,24 +193,62 @@ public final class StateCache {
         }
     }
 
-    /** Writes the entry at {@code entryOffset} of {@code bytes}, which {@code entry} has read. */
-    public void writeEntry(DirtyEntries dirty, int shard, byte[] bytes, int entryOffset, EntryCursor entry) {
-        int length = entry.getCellOffset() + entry.getCellLength() - entryOffset;
-        int hash = hashKey(bytes, entry.getKeyOffset(), entry.getKeyLength());
-        int slot = findSlot(hash, bytes, entry.getKeyOffset(), entry.getKeyLength());
+    /** Writes the entry at {@code entryOffset} of {@code bytes}. Returns false if it overwrote one of its epoch in place. */
+    public boolean writeEntry(DirtyEntries dirty, int shard, int hash, byte[] bytes, int entryOffset, int length) {
+        if (writeQueue.mayContain(hash)) {
+            flushWrites();
+        }
+        return storeEntry(dirty, shard, hash, bytes, entryOffset, length);
+    }
+
+    /** Like {@link #writeEntry}, for an entry that was not prefetched. {@code dirty} may count it only after {@link #flushWrites}. */
+    public void queueWrite(DirtyEntries dirty, int shard, int hash, byte[] bytes, int entryOffset, int length) {
+        if (length > WriteQueue.MAX_ENTRY_BYTES) {
+            writeEntry(dirty, shard, hash, bytes, entryOffset, length);
+            return;
+        }
+        if (writeQueue.dirty != dirty || writeQueue.writeCount == WriteQueue.CAPACITY) {
+            flushWrites();
+        }
+        writeQueue.addWrite(dirty, shard, hash, bytes, entryOffset, length);
+    }
+
+    public void flushWrites() {
+        DirtyEntries dirty = writeQueue.dirty;
+        if (dirty == null) {
+            return;
+        }
+        prefetchEntries(writeQueue.hashes, writeQueue.writeCount);
+        for (int position = 0; position < writeQueue.writeCount; position++) {
+            int offset = writeQueue.offsets[position];
+            storeEntry(
+                    dirty,
+                    writeQueue.shards[position],
+                    writeQueue.hashes[position],
+                    writeQueue.entries.getArray(),
+                    offset,
+                    writeQueue.offsets[position + 1] - offset);
+        }
+        writeQueue.clear();
+    }
+
+    private boolean storeEntry(DirtyEntries dirty, int shard, int hash, byte[] bytes, int entryOffset, int length) {
+        int slot = index.findSlot(
+                hash, pages, bytes, Entries.getKeyOffset(bytes, entryOffset), Entries.getKeyLength(bytes, entryOffset));
         int capacity = length;
         if (slot != CacheIndex.NO_SLOT) {
             int oldAddress = index.getAddress(slot);
             CachePage page = pages.getPage(oldAddress);
             int offset = PageLog.getOffset(oldAddress);
             if (page.getEpoch(offset) != dirty.epoch) {
-                page.addFlags(offset, CachePage.UNINDEXED);
+                page.unindexEntry(offset, false);
             } else if (length <= page.getCapacity(offset)) {
                 System.arraycopy(bytes, entryOffset, page.bytes, offset + CachePage.HEADER_BYTES, length);
                 page.pinEpoch = newestEpoch;
-                return;
+                return false;
             } else {
-                page.addFlags(offset, CachePage.UNINDEXED | CachePage.OVERWRITTEN);
+                page.unindexEntry(offset, true);
+                dirty.entryCount--;
                 // A value that grows with each write is then moved only a logarithmic number of times.
                 capacity += length / 4;
             }
@@ -219,6 +260,7 @@ public final class StateCache {
         } else {
             index.setAddress(slot, hash, address);
         }
+        return true;
     }
 
     /** Returns the size of the deletes of one collection above which {@link #deletePrefix} should write them. */
@@ -228,9 +270,10 @@ public final class StateCache {
 
     /**
      * Writes {@code deletes}, but adds no key to the cache. Each present entry under {@code prefix} must be among them, or be
-     * written directly afterwards. The chunks are reused.
+     * written directly afterwards. The chunks are reused. Returns the number of cache entries that {@code dirty} has gained.
      */
-    public void deletePrefix(DirtyEntries dirty, int shard, byte[] prefix, List<ByteWriter> deletes) {
+    public int deletePrefix(DirtyEntries dirty, int shard, byte[] prefix, List<ByteWriter> deletes) {
+        int addedCount = 0;
         EntryCursor entry = new EntryCursor();
         for (ByteWriter chunk : deletes) {
             byte[] bytes = chunk.getArray();
@@ -245,13 +288,14 @@ public final class StateCache {
                     uncachedBytes += reader.getPosition() - offset;
                     uncachedCount++;
                 } else {
-                    writeEntry(dirty, shard, bytes, offset, entry);
+                    addedCount += writeEntry(dirty, shard, hash, bytes, offset, reader.getPosition() - offset) ? 1 : 0;
                 }
             }
             chunk.truncate(uncachedBytes);
             dirty.addDeletes(new DirtyEntries.UncachedDeletes(shard, chunk, uncachedCount));
         }
         deletedPrefixes.addLast(new DeletedPrefix(prefix, newestEpoch));
+        return addedCount;
     }
 
     /** Returns whether the entry is absent unless it is cached, whatever storage returns for it. */
@@ -268,15 +312,15 @@ public final class StateCache {
         return false;
     }
 
-    /** Appends the last version of each entry of a drained epoch to the writer of its shard. Returns their number. */
-    public int copyDirtyEntries(DirtyEntries dirty, IntFunction<ByteWriter> shardWriters) {
-        int entryCount = 0;
+    /** Passes on the last version of each entry that an epoch has written. */
+    public void forEachDirtyEntry(DirtyEntries dirty, EntryConsumer consumer) {
+        flushWrites();
         for (DirtyEntries.UncachedDeletes deletes : dirty.uncachedDeletes) {
-            shardWriters
-                    .apply(deletes.shard())
-                    .writeBytes(
-                            deletes.entries().getArray(), 0, deletes.entries().getSize());
-            entryCount += deletes.entryCount();
+            consumer.acceptEntries(
+                    deletes.shard(),
+                    deletes.entries().getArray(),
+                    0,
+                    deletes.entries().getSize());
         }
         for (int dirtyIndex = 0; dirtyIndex < dirty.addressCount; dirtyIndex++) {
             int address = dirty.addresses[dirtyIndex];
@@ -284,34 +328,18 @@ public final class StateCache {
             int offset = PageLog.getOffset(address);
             if (!page.hasFlag(offset, CachePage.OVERWRITTEN)) {
                 int bodyOffset = offset + CachePage.HEADER_BYTES;
-                shardWriters
-                        .apply(page.getShard(offset))
-                        .writeBytes(page.bytes, bodyOffset, Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset);
-                entryCount++;
+                consumer.acceptEntries(
+                        page.getShard(offset),
+                        page.bytes,
+                        bodyOffset,
+                        Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset);
             }
         }
-        return entryCount;
-    }
-
-    /** Returns the bytes that {@link #copyDirtyEntries} would append, by shard. */
-    public Map<Integer, Long> countDirtyBytes(DirtyEntries dirty) {
-        Map<Integer, Long> bytesByShard = new HashMap<>();
-        dirty.uncachedDeletes.forEach(deletes ->
-                bytesByShard.merge(deletes.shard(), (long) deletes.entries().getSize(), Long::sum));
-        for (int dirtyIndex = 0; dirtyIndex < dirty.addressCount; dirtyIndex++) {
-            CachePage page = pages.getPage(dirty.addresses[dirtyIndex]);
-            int offset = PageLog.getOffset(dirty.addresses[dirtyIndex]);
-            if (!page.hasFlag(offset, CachePage.OVERWRITTEN)) {
-                int bodyOffset = offset + CachePage.HEADER_BYTES;
-                long entryBytes = (long) Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset;
-                bytesByShard.merge(page.getShard(offset), entryBytes, Long::sum);
-            }
-        }
-        return bytesByShard;
     }
 
     /** Visits the newest version of each entry whose last write is in an epoch that has not completed. */
     public void forEachUncommittedEntry(EntryVisitor visitor) {
+        flushWrites();
         for (CachePage page : pages.getPages()) {
             for (int offset = 0;
                     page.pinEpoch > completedEpoch && offset < page.size;
@@ -331,6 +359,7 @@ public final class StateCache {
      * that.
      */
     public boolean evictPages(long reservedBytes) {
+        flushWrites();
         pageBudgetBytes = Math.max(budgetBytes / 4, budgetBytes - reservedBytes - index.getByteCount());
         while (!deletedPrefixes.isEmpty() && deletedPrefixes.getFirst().pinEpoch() <= completedEpoch) {
             evictedEpoch = Math.max(evictedEpoch, deletedPrefixes.removeFirst().pinEpoch());
@@ -340,7 +369,7 @@ public final class StateCache {
             if (page.pinEpoch > completedEpoch) {
                 return false;
             }
-            unindexPage(page);
+            index.evictEntries(PageLog.getEndAddress(page), page.indexedCount);
             evictedEpoch = Math.max(evictedEpoch, page.pinEpoch);
             pages.removeOldestPage();
         }
@@ -355,34 +384,11 @@ public final class StateCache {
         return pages.getByteCount() + index.getByteCount();
     }
 
-    private void unindexPage(CachePage page) {
-        int bits = 0;
-        for (int offset = 0; offset < page.size; offset += CACHE_LINE_BYTES) {
-            bits += page.bytes[offset];
-        }
-        for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
-            bits += index.touchSlot(page.getHash(offset));
-        }
-        prefetchSink += bits;
-        for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
-            if (!page.hasFlag(offset, CachePage.UNINDEXED)) {
-                index.removeEntry(page.getHash(offset), PageLog.getAddress(page, offset));
-            }
-        }
-    }
-
     private int findSlot(int hash, byte[] key, int keyOffset, int keyLength) {
-        for (int slot = index.findFirstSlot(hash); slot != CacheIndex.NO_SLOT; slot = index.findNextSlot(hash, slot)) {
-            int address = index.getAddress(slot);
-            CachePage page = pages.getPage(address);
-            int bodyOffset = PageLog.getOffset(address) + CachePage.HEADER_BYTES;
-            int start = Entries.getKeyOffset(page.bytes, bodyOffset);
-            int end = start + Entries.getKeyLength(page.bytes, bodyOffset);
-            if (Arrays.equals(page.bytes, start, end, key, keyOffset, keyOffset + keyLength)) {
-                return slot;
-            }
+        if (writeQueue.mayContain(hash)) {
+            flushWrites();
         }
-        return CacheIndex.NO_SLOT;
+        return index.findSlot(hash, pages, key, keyOffset, keyLength);
     }
 
     private int appendEntry(int hash, int shard, long epoch, byte[] body, int bodyOffset, int length, int minCapacity) {

@@ -3,6 +3,7 @@ package io.keylane.engine.collection;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.stateclient.StateClient;
@@ -75,9 +76,11 @@ public final class CollectionCache {
         floor = parent;
     }
 
-    /** Must receive each entry that the state cache receives. {@code entry} has read it from {@code bytes}. */
-    public void recordWrite(int shard, long epoch, byte[] bytes, EntryCursor entry) {
-        if (isTracked(bytes[entry.getKeyOffset()])) {
+    /** Must receive each entry that the state cache receives. */
+    public void recordWrite(int shard, long epoch, byte[] bytes, int entryOffset, int length) {
+        if (isTracked(bytes[Entries.getKeyOffset(bytes, entryOffset)])) {
+            EntryCursor entry = new EntryCursor();
+            entry.readEntry(new ByteReader(bytes, entryOffset, length));
             recordTrackedWrite(shard, epoch, bytes, entry);
         }
     }

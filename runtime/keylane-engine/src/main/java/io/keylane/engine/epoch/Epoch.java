@@ -2,10 +2,12 @@ package io.keylane.engine.epoch;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.cache.DirtyEntries;
+import io.keylane.engine.cache.EntryConsumer;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.timer.TimerChanges;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.SourcePosition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -93,10 +95,15 @@ public final class Epoch {
 
     /** Returns the size of the entries of each shard's segment, which takes a pass over all of them. */
     public Map<Integer, Long> countSegmentBytes(StateCache cache) {
-        Map<Integer, Long> bytesByShard = cache.countDirtyBytes(dirtyEntries);
-        timerChanges.countEntryBytes(bytesByShard);
+        Map<Integer, Long> bytesByShard = new HashMap<>();
+        forEachEntry(cache, (shard, bytes, offset, length) -> bytesByShard.merge(shard, (long) length, Long::sum));
         maxSegmentBytes = bytesByShard.values().stream().reduce(0L, Math::max);
         return bytesByShard;
+    }
+
+    void forEachEntry(StateCache cache, EntryConsumer consumer) {
+        timerChanges.forEachEntry(consumer);
+        cache.forEachDirtyEntry(dirtyEntries, consumer);
     }
 
     public void addPendingWork() {

@@ -5,10 +5,7 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.message.StorageMessage;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -24,12 +21,7 @@ public final class EpochQueue {
     /** A segment is cut at the next entry from this size on. G1 does not move large arrays, so a larger one may fit no gap. */
     public static final int SEGMENT_CHUNK_BYTES = 8 << 20;
 
-    private static final byte[] NO_BYTES = {};
-    private static final int MAX_REUSED_WRITER_BYTES = 256 << 10;
     private static final int MAX_REUSED_OUTBOX_BYTES = 8 << 20;
-
-    /** A smaller epoch does not justify a second pass over its entries. */
-    private static final int MIN_PRESIZED_EPOCH_BYTES = 8 << 20;
 
     /** Receives each drained epoch, in order, with the segments of all shards in ascending order. A large one is several chunks. */
     public interface DrainListener {
@@ -39,16 +31,12 @@ public final class EpochQueue {
 
     private record StagedEpoch(long number, long byteCount) {}
 
-    private final int[] shards;
     private final StateCache cache;
     private final TimerService timers;
     private final LongSupplier maxWatermark;
 
     private final DrainListener listener;
-    private final @Nullable ByteWriter[] shardWriters;
-
-    /** By shard, the chunks that precede the content of its writer. */
-    private final Map<Integer, List<StorageMessage.Segment>> fullChunks = new HashMap<>();
+    private final SegmentBuilder segmentBuilder;
 
     private final ArrayDeque<StagedEpoch> stagedEpochs = new ArrayDeque<>();
     private UnaryOperator<byte[]> outboxFilter = UnaryOperator.identity();
@@ -66,13 +54,13 @@ public final class EpochQueue {
             TimerService timers,
             LongSupplier maxWatermark,
             DrainListener listener) {
-        this.shards = shards;
+
         this.cache = cache;
         this.timers = timers;
         this.maxWatermark = maxWatermark;
 
         this.listener = listener;
-        shardWriters = new ByteWriter[shards[shards.length - 1] + 1];
+        segmentBuilder = new SegmentBuilder(shards);
         oldestEpoch = createEpoch(parentEpoch + 1);
         openEpoch = oldestEpoch;
     }
@@ -121,6 +109,7 @@ public final class EpochQueue {
 
     /** Returns whether any epoch was staged. */
     public boolean stageDrainedEpochs() {
+        cache.flushWrites();
         boolean isAnyStaged = oldestEpoch.isDrained();
         while (oldestEpoch.isDrained()) {
             stageEpoch(oldestEpoch);
@@ -170,21 +159,11 @@ public final class EpochQueue {
     private void stageEpoch(Epoch epoch) {
         stagedEpochs.addLast(new StagedEpoch(epoch.getNumber(), epoch.getByteCount()));
         stagedBytes += epoch.getByteCount();
-        stagedEntryCount += epoch.getTimerChanges().writeEntries(this::getShardWriter);
-        if (epoch.getDirtyEntries().getByteCount() >= MIN_PRESIZED_EPOCH_BYTES) {
-            cache.countDirtyBytes(epoch.getDirtyEntries()).forEach(this::presizeShardWriter);
-        }
-        stagedEntryCount += cache.copyDirtyEntries(epoch.getDirtyEntries(), this::getShardWriter);
+        stagedEntryCount += epoch.getTimerChanges().getChangeCount()
+                + epoch.getDirtyEntries().getEntryCount();
+        List<StorageMessage.Segment> segments =
+                segmentBuilder.buildSegments(consumer -> epoch.forEachEntry(cache, consumer));
         byte[] outbox = outboxFilter.apply(takeOutput(epoch));
-
-        List<StorageMessage.Segment> segments = new ArrayList<>(shards.length);
-        for (int shard : shards) {
-            if (!fullChunks.isEmpty()) {
-                segments.addAll(fullChunks.getOrDefault(shard, List.of()));
-            }
-            segments.add(new StorageMessage.Segment(shard, takeEntries(shard), NO_BYTES));
-        }
-        fullChunks.clear();
         listener.handleDrainedEpoch(
                 epoch, Math.min(epoch.getEndCursor().watermark(), maxWatermark.getAsLong()), segments, outbox);
     }
@@ -195,43 +174,5 @@ public final class EpochQueue {
         writer.truncate(0);
         spareOutbox = writer.getArray().length > MAX_REUSED_OUTBOX_BYTES ? null : writer;
         return output;
-    }
-
-    private ByteWriter getShardWriter(int shard) {
-        ByteWriter writer = shardWriters[shard];
-        if (writer == null) {
-            writer = new ByteWriter();
-            shardWriters[shard] = writer;
-        } else if (writer.getSize() >= SEGMENT_CHUNK_BYTES) {
-            fullChunks
-                    .computeIfAbsent(shard, unused -> new ArrayList<>())
-                    .add(new StorageMessage.Segment(shard, writer.toByteArray(), NO_BYTES));
-            writer.truncate(0);
-        }
-        return writer;
-    }
-
-    /** Makes the array of a large segment's writer exactly fit it, unless that has several chunks, so that it is neither grown nor copied. */
-    private void presizeShardWriter(int shard, long addedBytes) {
-        if (addedBytes > MAX_REUSED_WRITER_BYTES && addedBytes < SEGMENT_CHUNK_BYTES) {
-            ByteWriter oldWriter = getShardWriter(shard);
-            ByteWriter writer = new ByteWriter(Math.toIntExact(oldWriter.getSize() + addedBytes));
-            writer.writeBytes(oldWriter.getArray(), 0, oldWriter.getSize());
-            shardWriters[shard] = writer;
-        }
-    }
-
-    private byte[] takeEntries(int shard) {
-        ByteWriter writer = shardWriters[shard];
-        if (writer == null || writer.getSize() == 0) {
-            return NO_BYTES;
-        }
-        if (writer.getSize() > MAX_REUSED_WRITER_BYTES) {
-            shardWriters[shard] = null;
-            return writer.getSize() == writer.getArray().length ? writer.getArray() : writer.toByteArray();
-        }
-        byte[] entries = writer.toByteArray();
-        writer.truncate(0);
-        return entries;
     }
 }

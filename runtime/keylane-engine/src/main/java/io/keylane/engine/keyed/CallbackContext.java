@@ -20,6 +20,7 @@ import io.keylane.api.state.ListState;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
+import io.keylane.engine.keyed.KeyedOperator.BoundState;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.format.Entries;
 import java.util.Objects;
@@ -29,20 +30,18 @@ import java.util.function.Supplier;
 final class CallbackContext extends RequestReader implements KeyContext<Object> {
     private final ByteWriter valueWriter = new ByteWriter();
 
-    CallbackContext(StateLoader loader, FunctionServices services) {
-        super(loader, services);
+    CallbackContext(StateLoader loader, FunctionServices services, ActiveCall activeCall) {
+        super(loader, services, activeCall);
     }
 
     @Override
     public <V> void put(ValueState<V> state, V value) {
-        writeStateKey(state);
-        putValue(state, value);
+        putValue(writeStateKey(state), value);
     }
 
     @Override
     public <M, V> void put(MapState<M, V> state, M mapKey, V value) {
-        writeMapKey(state, mapKey);
-        putValue(state, value);
+        putValue(writeMapKey(state, mapKey), value);
     }
 
     @Override
@@ -59,9 +58,9 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public <V> void append(ListState<V> state, V value) {
-        writeStateKey(state);
+        BoundState<V> bound = writeStateKey(state);
         keyWriter.writeLong(getInvocation().epoch.allocateListPosition());
-        putValue(state, value);
+        putValue(bound, value);
     }
 
     @Override
@@ -70,8 +69,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         PendingAggregate<I, A, R> aggregate = findAggregate(state);
         if (aggregate == null) {
             Invocation invocation = getInvocation();
-            writeStateKey(state);
-            Serializer<A> serializer = invocation.key.operator.getValueSerializer(state);
+            Serializer<A> serializer = writeStateKey(state).valueSerializer();
             aggregate = new PendingAggregate<>(
                     invocation,
                     state,
@@ -254,14 +252,13 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     <A> void putAccumulator(AggregatingState<?, A, ?> state, A accumulator) {
-        writeStateKey(state);
-        putValue(state, accumulator);
+        putValue(writeStateKey(state), accumulator);
     }
 
-    private <V> void putValue(State<V> state, V value) {
+    private <V> void putValue(BoundState<V> bound, V value) {
+        State<V> state = bound.state();
         valueWriter.truncate(0);
-        Serializer<V> serializer = getInvocation().key.operator.getValueSerializer(state);
-        serializer.write(Objects.requireNonNull(value, "value"), valueWriter);
+        bound.valueSerializer().write(Objects.requireNonNull(value, "value"), valueWriter);
         SizeLimits.checkValueSize("state value", valueWriter.getSize());
         long expiry = state.computeExpiry(value);
         if (expiry != State.NO_EXPIRY) {

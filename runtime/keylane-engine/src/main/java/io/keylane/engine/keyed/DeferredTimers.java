@@ -59,6 +59,7 @@ final class DeferredTimers {
                 .computeIfAbsent(queue, unused -> new TreeSet<>(Arrays::compareUnsigned))
                 .add(timerKey)) {
             timerCount++;
+            queue.deferredTimerCount++;
             byteCount += TIMER_OVERHEAD_BYTES + timerKey.length;
         }
     }
@@ -67,6 +68,7 @@ final class DeferredTimers {
         SortedSet<byte[]> timers = Objects.requireNonNull(findTimers(queue));
         if (timers.remove(timerKey)) {
             timerCount--;
+            queue.deferredTimerCount--;
             byteCount -= TIMER_OVERHEAD_BYTES + timerKey.length;
         }
         if (timers.isEmpty()) {
@@ -112,6 +114,6 @@ final class DeferredTimers {
     }
 
     private @Nullable SortedSet<byte[]> findTimers(KeyQueue queue) {
-        return timerCount == 0 ? null : timersByQueue.get(queue);
+        return queue.deferredTimerCount == 0 ? null : timersByQueue.get(queue);
     }
 }

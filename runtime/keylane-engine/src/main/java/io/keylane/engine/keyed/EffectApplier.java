@@ -1,75 +1,62 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.cache.DirtyEntries;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.collection.CollectionId;
 import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.timer.TimerChanges;
-import io.keylane.engine.timer.TimerService;
-import io.keylane.protocol.format.EntryCursor;
-import io.keylane.protocol.format.StorageKeys;
-import java.util.Arrays;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.message.StorageMessage.Segment;
 
 /**
- * Applies the write set of a finished invocation to the cache, the timers and the invocation's epoch.
+ * Applies the write set of a finished invocation to the cache, the timers and the invocation's epoch, and checks
+ * the size of that epoch.
  *
  * <p>Thread ownership: the task's loop.
  */
 final class EffectApplier {
-    /** Queues a timer that an invocation set at or below the cursor. */
-    interface DueTimerQueue {
-        void enqueueTimer(Invocation cause, byte[] timerKey, Epoch epoch, long watermark);
-    }
+    /** Keeps the time of an invocation with many reads and writes linear. */
+    private static final int MAX_COMPARED_READ_COUNT = 8;
 
     private final StateCache cache;
     private final CollectionCache collections;
-    private final TimerService timers;
-    private final DueTimerQueue dueTimers;
-    private final DeferredTimers deferredTimers;
+    private final KeyTimers timers;
+    private final StateLoader loader;
+    private final KeyedExecutor.Listener listener;
 
-    private final EntryCursor entry = new EntryCursor();
     private long finishedRecordCount;
     private long firedTimerCount;
-    private long timersSetByRecords;
-    private long dueTimersSet;
 
     EffectApplier(
             StateCache cache,
             CollectionCache collections,
-            TimerService timers,
-            DueTimerQueue dueTimers,
-            DeferredTimers deferredTimers) {
-        this.deferredTimers = deferredTimers;
+            KeyTimers timers,
+            StateLoader loader,
+            KeyedExecutor.Listener listener) {
         this.cache = cache;
         this.collections = collections;
         this.timers = timers;
-        this.dueTimers = dueTimers;
+        this.loader = loader;
+        this.listener = listener;
     }
 
-    void applyEffects(KeyQueue queue, Invocation invocation, WriteSet writeSet) {
-        Epoch epoch = invocation.epoch;
-        int shard = queue.key.shard;
-        if (invocation.isProcessingTimer) {
-            firedTimerCount += invocation.isCancelled ? 0 : 1;
-        } else if (invocation.timerKey == null) {
-            finishedRecordCount++;
-        } else if (!invocation.isCancelled) {
-            firedTimerCount++;
-            epoch.getTimerChanges().recordChange(shard, invocation.timerKey, false);
+    /** Applies and clears {@code writeSet}, and returns the memory that its effects take. */
+    long applyEffects(KeyQueue queue, Invocation invocation, WriteSet writeSet) {
+        long overheadBytes = applyWriteSet(queue, invocation, writeSet);
+        invocation.epoch.addOverheadBytes(overheadBytes);
+        long stateBytes = writeSet.getStateBytes();
+        long clearedBytes = writeSet.getStoredDeleteBytes();
+        long effectBytes = stateBytes + overheadBytes + writeSet.output.getSize();
+        if (effectBytes >= EffectBudget.LARGE_EFFECT_BYTES) {
+            listener.handleLargeValue(invocation, effectBytes, loader.getFetchedBytes());
         }
-        for (int index = 0; index < writeSet.storedDeletes.size(); index++) {
-            applyDeletes(epoch, shard, writeSet.storedDeletes.get(index));
-        }
-        for (int index = 0; index < writeSet.entryChunks.size(); index++) {
-            applyEntries(epoch, shard, writeSet.entryChunks.get(index));
-        }
-        epoch.getOutbox().writeBytes(writeSet.output.getArray(), 0, writeSet.output.getSize());
-        for (int index = 0; index < writeSet.timerChanges.size(); index++) {
-            WriteSet.TimerChange change = writeSet.timerChanges.get(index);
-            applyTimerChange(queue, invocation, change.timerKey(), change.isSet());
-        }
+        writeSet.clear();
+        checkSegmentSize(invocation, stateBytes, clearedBytes);
+        checkOutboxSize(invocation);
+        return effectBytes;
     }
 
     long getFinishedRecordCount() {
@@ -80,64 +67,112 @@ final class EffectApplier {
         return firedTimerCount;
     }
 
-    /** Returns the number of timers that other timers have set below the cursor. */
-    long getDueTimersSet() {
-        return dueTimersSet;
-    }
-
-    long getTimersSetByRecords() {
-        return timersSetByRecords;
+    /** Returns the heap that the new cache entries take beyond their serialized size. */
+    private long applyWriteSet(KeyQueue queue, Invocation invocation, WriteSet writeSet) {
+        Epoch epoch = invocation.epoch;
+        int shard = queue.key.shard;
+        if (invocation.isProcessingTimer) {
+            firedTimerCount += invocation.isCancelled ? 0 : 1;
+        } else if (invocation.timerKey == null) {
+            finishedRecordCount++;
+        } else if (!invocation.isCancelled) {
+            firedTimerCount++;
+            epoch.getTimerChanges().recordChange(shard, invocation.timerKey, false);
+        }
+        int addedCount = 0;
+        for (int index = 0; index < writeSet.storedDeletes.size(); index++) {
+            addedCount += applyDeletes(invocation, writeSet.storedDeletes.get(index));
+        }
+        for (int index = 0; index < writeSet.entryChunks.size(); index++) {
+            addedCount += applyEntries(invocation, writeSet.entryChunks.get(index), !writeSet.mayHaveOverhead());
+        }
+        epoch.getOutbox().writeBytes(writeSet.output.getArray(), 0, writeSet.output.getSize());
+        for (int index = 0; index < writeSet.timerChanges.size(); index++) {
+            WriteSet.TimerChange change = writeSet.timerChanges.get(index);
+            timers.applyTimerChange(queue, invocation, change.timerKey(), change.isSet());
+        }
+        return writeSet.computeOverheadBytes(addedCount);
     }
 
     /** In the caches, a delete would take about ten times its size. So a large collection is deleted there by its prefix. */
-    private void applyDeletes(Epoch epoch, int shard, StoredDeletes deletes) {
-        if (deletes.byteCount > cache.getMaxCachedDeleteBytes()) {
-            cache.deletePrefix(epoch.getDirtyEntries(), shard, deletes.prefix, deletes.chunks);
-            collections.recordClear(new CollectionId(shard, deletes.prefix), epoch.getNumber());
-        } else {
-            deletes.chunks.forEach(chunk -> applyEntries(epoch, shard, chunk));
+    private int applyDeletes(Invocation invocation, StoredDeletes deletes) {
+        if (deletes.byteCount <= cache.getMaxCachedDeleteBytes()) {
+            return deletes.chunks.stream()
+                    .mapToInt(chunk -> applyEntries(invocation, chunk, false))
+                    .sum();
         }
+        int shard = invocation.key.shard;
+        int addedCount = cache.deletePrefix(invocation.epoch.getDirtyEntries(), shard, deletes.prefix, deletes.chunks);
+        collections.recordClear(new CollectionId(shard, deletes.prefix), invocation.epoch.getNumber());
+        return addedCount;
     }
 
-    private void applyEntries(Epoch epoch, int shard, ByteWriter entries) {
-        ByteReader entryReader = new ByteReader(entries.getArray(), 0, entries.getSize());
-        while (entryReader.getRemainingBytes() > 0) {
-            int entryOffset = entryReader.getPosition();
-            entry.readEntry(entryReader);
-            cache.writeEntry(epoch.getDirtyEntries(), shard, entryReader.getArray(), entryOffset, entry);
-            collections.recordWrite(shard, epoch.getNumber(), entryReader.getArray(), entry);
-        }
-    }
-
-    private void applyTimerChange(KeyQueue queue, Invocation cause, byte[] timerKey, boolean isSet) {
-        TimerChanges changes = cause.epoch.getTimerChanges();
-        if (!queue.key.operator.getCursor(queue.key.shard, timers.getCursor()).isDue(timerKey)) {
-            timersSetByRecords += isSet && cause.timerKey == null ? 1 : 0;
-            timers.changeTimer(changes, queue.key.shard, timerKey, isSet);
-            return;
-        }
-        changes.recordChange(queue.key.shard, timerKey, isSet);
-        byte[] firstDeferredKey = deferredTimers.findFirstTimer(queue);
-        if (firstDeferredKey != null && Arrays.compareUnsigned(timerKey, firstDeferredKey) >= 0) {
-            if (isSet) {
-                deferredTimers.addTimer(queue, timerKey);
+    /** Returns the number of added cache entries, without queued ones. */
+    private int applyEntries(Invocation invocation, ByteWriter entries, boolean mayQueue) {
+        DirtyEntries dirty = invocation.epoch.getDirtyEntries();
+        int shard = invocation.key.shard;
+        byte[] bytes = entries.getArray();
+        int addedCount = 0;
+        for (int offset = 0; offset < entries.getSize(); ) {
+            int length = Entries.findEntryEnd(bytes, offset) - offset;
+            int keyOffset = Entries.getKeyOffset(bytes, offset);
+            int hash = StateCache.hashKey(bytes, keyOffset, Entries.getKeyLength(bytes, offset));
+            if (!markOverwrittenRead(invocation, hash) && mayQueue) {
+                cache.queueWrite(dirty, shard, hash, bytes, offset, length);
             } else {
-                deferredTimers.removeTimer(queue, timerKey);
+                addedCount += cache.writeEntry(dirty, shard, hash, bytes, offset, length) ? 1 : 0;
             }
+            collections.recordWrite(shard, invocation.epoch.getNumber(), bytes, offset, length);
+            offset += length;
+        }
+        return addedCount;
+    }
+
+    /** Returns whether {@code invocation} has read an entry with {@code hash}, whose index bucket is therefore prefetched. */
+    private static boolean markOverwrittenRead(Invocation invocation, int hash) {
+        StateRead<?> read = invocation.lastRead;
+        for (int count = 0; read != null && count < MAX_COMPARED_READ_COUNT; count++) {
+            if (read.hash == hash) {
+                read.isOverwritten = true;
+                return true;
+            }
+            read = read.previousRead;
+        }
+        return false;
+    }
+
+    /** Names the invocation whose writes make a segment too large, which staging could not do. */
+    private void checkSegmentSize(Invocation invocation, long stateBytes, long clearedBytes) {
+        long maxBytes = Segment.MAX_ENTRIES_BYTES
+                + Math.min(EffectBudget.MAX_WRITE_BYTES, invocation.epoch.addClearedBytes(clearedBytes));
+        int firedTimerBytes =
+                invocation.timerKey == null ? 0 : invocation.timerKey.length + TimerChanges.MAX_ENTRY_OVERHEAD_BYTES;
+        if (invocation.epoch.addSegmentBytes(stateBytes + firedTimerBytes) <= maxBytes) {
             return;
         }
-        Invocation dueTimer = queue.findTimer(timerKey);
-        if (dueTimer != null) {
-            dueTimer.isCancelled = !isSet;
-        } else if (isSet) {
-            long timeMillis = StorageKeys.getTimerTime(timerKey);
-            boolean isLate = timeMillis <= cause.watermark;
-            Epoch epoch = isLate ? cause.epoch : cause.epoch.findFiringEpoch(timerKey);
-            if (!isLate && queue.hasDeferredEventTimer) {
-                epoch = queue.findEpochForTimer(timerKey, epoch);
-            }
-            dueTimersSet += cause.timerKey == null ? 0 : 1;
-            dueTimers.enqueueTimer(cause, timerKey, epoch, isLate ? cause.watermark : timeMillis - 1);
+        int shard = invocation.key.shard;
+        long entryBytes = invocation.epoch.countSegmentBytes(cache).getOrDefault(shard, 0L);
+        if (entryBytes > maxBytes) {
+            listener.handleOversizedSegment(invocation);
+            throw invocation.locateException(new IllegalArgumentException(
+                    "The records of one checkpoint write entryBytes=%d to keyGroup=%d, above the limit of %d"
+                            .formatted(entryBytes, shard, maxBytes)));
+        }
+    }
+
+    /** Like {@link #checkSegmentSize}. The outbox is a part of the segment of the task's lowest key group. */
+    private void checkOutboxSize(Invocation invocation) {
+        int outboxBytes = invocation.epoch.getOutbox().getSize();
+        long maxBytes = SizeLimits.MAX_OUTPUT_BYTES
+                - Math.min(
+                        Segment.MAX_ENTRIES_BYTES,
+                        invocation.epoch.getDirtyEntries().getByteCount()
+                                + invocation.epoch.getTimerChanges().getByteCount());
+        if (outboxBytes > maxBytes) {
+            listener.handleOversizedSegment(invocation);
+            throw invocation.locateException(new IllegalArgumentException(
+                    "The records of one task and checkpoint emit outputBytes=%d, above the limit of %d"
+                            .formatted(outboxBytes, maxBytes)));
         }
     }
 }

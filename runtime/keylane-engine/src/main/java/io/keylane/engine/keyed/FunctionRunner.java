@@ -11,7 +11,7 @@ import java.util.Objects;
 
 /** Calls keyed functions, and applies their operator's policy for exceptions. */
 final class FunctionRunner {
-    private final StateLoader loader;
+    private final ActiveCall activeBody = new ActiveCall();
     private final OutboxTarget outboxTarget;
     private final RequestReader bodyReader;
     private final CallbackContext context;
@@ -21,16 +21,22 @@ final class FunctionRunner {
     boolean isPrefetchEnabled = true;
 
     FunctionRunner(StateLoader loader, FunctionServices services, OutboxTarget outboxTarget) {
-        this.loader = loader;
+
         this.outboxTarget = outboxTarget;
-        bodyReader = new RequestReader(loader, services);
-        context = new CallbackContext(loader, services);
+        bodyReader = new RequestReader(loader, services, activeBody);
+        context = new CallbackContext(loader, services, outboxTarget.activeCallback);
         counter = services.counter;
+    }
+
+    /** See {@link ActiveCall}. */
+    void renewFrames() {
+        activeBody.renewFrame();
+        outboxTarget.activeCallback.renewFrame();
     }
 
     /** Runs the body, which requests state. An exception takes effect at the invocation's position in its key's order. */
     void runBody(Invocation invocation, Object key) {
-        bodyReader.bind(invocation, null);
+        activeBody.beginCall(invocation, null);
         StateFuture<byte[]> timerEntry =
                 invocation.isProcessingTimer ? bodyReader.readProcessingTimer((Timer) invocation.input) : null;
         try {
@@ -44,7 +50,7 @@ final class FunctionRunner {
         } catch (Throwable error) {
             throw invocation.locateException(error);
         } finally {
-            bodyReader.bind(null, null);
+            activeBody.endCall();
         }
         if (invocation.deferredWork != null) {
             invocation.deferredWork.interceptCallback();
@@ -68,10 +74,8 @@ final class FunctionRunner {
         Callback<Object> callback = Objects.requireNonNull(invocation.callback);
         invocation.callback = null;
         invocation.callbackCount++;
-        context.bind(invocation, writeSet);
-        loader.setRunningInvocation(invocation);
-        outboxTarget.setWriter(writeSet.output);
-        outboxTarget.setInvocation(invocation);
+        invocation.isCallbackRunning = true;
+        outboxTarget.beginCallback(invocation, writeSet);
         try {
             try {
                 callback.run(context);
@@ -98,9 +102,8 @@ final class FunctionRunner {
             // The state that a shadow sees lacks the writes of the records before it.
             invocation.callback = null;
         } finally {
-            context.bind(null, null);
-            outboxTarget.clearWriter();
-            loader.setRunningInvocation(null);
+            outboxTarget.activeCallback.endCall();
+            invocation.isCallbackRunning = false;
         }
     }
 

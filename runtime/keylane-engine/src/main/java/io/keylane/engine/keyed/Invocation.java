@@ -84,13 +84,18 @@ public final class Invocation {
     /** The number of callbacks that have started. */
     int callbackCount;
 
+    boolean isCallbackRunning;
+
     /** The point reads, which all stay in memory until this finishes. */
     int pointReadCount;
 
     /** The reads that count toward the {@link PointReadLimit}. */
     int chargedReadCount;
 
+    /** The fetches, scans and external calls that the next callback waits for. */
     int outstandingReadCount;
+
+    int outstandingFetchCount;
 
     @Nullable
     StateRead<?> lastRead;
@@ -182,25 +187,17 @@ public final class Invocation {
         expiryWatermark = ignoresLimit ? effectiveWatermark : Math.min(effectiveWatermark, expiryLimit);
     }
 
-    /** Loads this object and its last read, and returns bits of them. In a loop over many records, the loads overlap. */
-    public int touchFields() {
-        return byteCount
-                + (lastRead == null ? 0 : lastRead.hash + lastRead.cellLength)
-                + (deferredWork == null ? 0 : 1);
+    /** Loads this object, its key, input and last read, and returns bits of them. In a loop over many records, the loads overlap. */
+    int touchFields() {
+        return key.bytes.length
+                + (input instanceof Timer ? 1 : 0)
+                + (lastRead == null ? 0 : lastRead.hash)
+                + (deferredWork == null ? 0 : byteCount);
     }
 
-    /** Like {@link #touchFields}, for the key and the input. */
-    int touchInput() {
-        return key.bytes.length + (input instanceof Timer ? 1 : 0);
-    }
-
+    /** The requests of the body must have been looked up. */
     public boolean hasAllReads() {
-        for (StateRead<?> read = lastRead; read != null; read = read.previousRead) {
-            if (read.status == StateRead.Status.REQUESTED) {
-                return false;
-            }
-        }
-        return true;
+        return outstandingReadCount == 0;
     }
 
     /** Returns whether the latest callback read by key. Running ahead cannot shorten any other wait. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The pending records and due timers of one key. It exists only while there are any, or deferred timers. */
 final class KeyQueue {
-    final OperatorKey key;
+    OperatorKey key;
 
     /** Whether the queue is in the executor's ready list, or running. */
     boolean isScheduled;
@@ -35,6 +35,8 @@ final class KeyQueue {
     /** Whether an event-time timer of the key has been deferred, so that it may have joined a later epoch than the cursor's. */
     boolean hasDeferredEventTimer;
 
+    /** The timers of both domains that {@link DeferredTimers} holds for this key. */
+    int deferredTimerCount;
     /** The earliest event-time timer that has joined the queue. */
     long firstTimerMillis = Long.MAX_VALUE;
 
@@ -57,6 +59,16 @@ final class KeyQueue {
 
     KeyQueue(OperatorKey key) {
         this.key = key;
+    }
+
+    /** Prepares a queue that has emptied without waiting for another key. */
+    void reuseForKey(OperatorKey newKey) {
+        key = newKey;
+        fastTimerCount = 0;
+        firstTimerMillis = Long.MAX_VALUE;
+        addedCount = 0;
+        startedCount = 0;
+        flowMask = 0;
     }
 
     /** Returns the number of records and timers that have not started. */

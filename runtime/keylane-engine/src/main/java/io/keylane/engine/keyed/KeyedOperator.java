@@ -16,6 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A keyed operation of the graph, bound to its state ids and its downstream operators. */
 public final class KeyedOperator {
+    /** A state with its id and the serializers of its stored form. The declared ones do not know its earlier formats. */
+    record BoundState<V>(
+            State<V> state,
+            int id,
+            Serializer<V> valueSerializer,
+            @Nullable Serializer<?> mapKeySerializer) {
+        @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
+        Serializer<Object> getMapKeySerializer() {
+            return (Serializer<Object>) Objects.requireNonNull(mapKeySerializer);
+        }
+    }
+
     final Operation.Process<Object, Object, Object> operation;
     final Output<Object> output;
 
@@ -29,9 +41,7 @@ public final class KeyedOperator {
     private final long maxRestoredWatermark;
     private final List<String> sourceNames;
     private final State<?>[] states;
-    private final int[] stateIds;
-    private final Serializer<?>[] valueSerializers;
-    private final @Nullable Serializer<?>[] mapKeySerializers;
+    private final BoundState<?>[] boundStates;
 
     public KeyedOperator(
             Operation.Process<Object, Object, Object> operation,
@@ -47,18 +57,9 @@ public final class KeyedOperator {
         restoredCleanupWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.CLEANUP);
         maxRestoredWatermark = Arrays.stream(restoredWatermarks).max().orElseThrow();
         states = operation.states().toArray(State<?>[]::new);
-        stateIds = operation.states().stream()
-                .mapToInt(state -> catalog.getStateId(operation.name(), state.getName()))
-                .toArray();
-        valueSerializers = new Serializer<?>[states.length];
-        Arrays.setAll(
-                valueSerializers, index -> catalog.bindSerializer(stateIds[index], states[index].getValueSerializer()));
-        mapKeySerializers = new Serializer<?>[states.length];
-        for (int index = 0; index < states.length; index++) {
-            if (states[index] instanceof MapState<?, ?> map) {
-                mapKeySerializers[index] = catalog.bindMapKeySerializer(stateIds[index], map);
-            }
-        }
+        boundStates = operation.states().stream()
+                .map(state -> bindState(catalog, operation.name(), state))
+                .toArray(BoundState<?>[]::new);
     }
 
     public int getId() {
@@ -84,28 +85,23 @@ public final class KeyedOperator {
                 : taskCursor.raiseTo(restoredWatermarks[shard]);
     }
 
-    int getStateId(State<?> state) {
-        return stateIds[findIndex(state)];
-    }
-
-    /** Returns the serializer of the stored values. The declared one does not know the state's earlier formats. */
-    @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
-    <V> Serializer<V> getValueSerializer(State<V> state) {
-        return (Serializer<V>) valueSerializers[findIndex(state)];
-    }
-
-    @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
-    <M> Serializer<M> getMapKeySerializer(MapState<M, ?> state) {
-        return (Serializer<M>) Objects.requireNonNull(mapKeySerializers[findIndex(state)]);
-    }
-
-    private int findIndex(State<?> state) {
+    @SuppressWarnings("unchecked") // The arrays are parallel.
+    <V> BoundState<V> getBoundState(State<V> state) {
         for (int index = 0; index < states.length; index++) {
             if (states[index] == state) {
-                return index;
+                return (BoundState<V>) boundStates[index];
             }
         }
         throw new IllegalArgumentException("Operator '%s' uses a state '%s' that its getStates() did not return"
                 .formatted(operation.name(), state.getName()));
+    }
+
+    private static <V> BoundState<V> bindState(StateCatalog catalog, String operatorName, State<V> state) {
+        int stateId = catalog.getStateId(operatorName, state.getName());
+        return new BoundState<>(
+                state,
+                stateId,
+                catalog.bindSerializer(stateId, state.getValueSerializer()),
+                state instanceof MapState<?, ?> map ? catalog.bindMapKeySerializer(stateId, map) : null);
     }
 }

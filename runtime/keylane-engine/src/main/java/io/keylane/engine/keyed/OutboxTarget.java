@@ -12,42 +12,39 @@ public final class OutboxTarget {
     /** A third of the heap size of a pending record. The limit allows for three copies of the output. */
     private static final int ROUTED_OVERHEAD_BYTES = PendingBytes.RECORD_OVERHEAD_BYTES / 3;
 
+    final ActiveCall activeCallback = new ActiveCall();
+
     private final long maxOutputBytes;
     private final ByteWriter emptyWriter = new ByteWriter(0);
-    private ByteWriter writer = emptyWriter;
-
-    /** The size of {@code writer} before the running record. */
+    private ByteWriter sourceWriter = emptyWriter;
+    /** The size of the buffer before the running record. */
     private int startSize;
 
     private long routedBytes;
     private long totalRoutedBytes;
-    private @Nullable Invocation invocation;
 
     /** {@code maxOutputBytes} limits the output of one record. */
     public OutboxTarget(long maxOutputBytes) {
         this.maxOutputBytes = maxOutputBytes;
     }
 
+    /** Sets the buffer for the records of sources, until the next callback. */
     public void setWriter(ByteWriter outboxWriter) {
-        if (writer != outboxWriter) {
-            writer = outboxWriter;
+        if (sourceWriter != outboxWriter) {
+            sourceWriter = outboxWriter;
         }
-        invocation = null;
     }
 
-    void setInvocation(Invocation runningInvocation) {
-        invocation = runningInvocation;
+    void beginCallback(Invocation invocation, WriteSet writeSet) {
+        // The collector can then free the outbox of a staged epoch.
+        setWriter(emptyWriter);
+        activeCallback.beginCall(invocation, writeSet);
         startSize = 0;
         routedBytes = 0;
     }
 
-    /** Lets the collector free the buffer of the last callback. */
-    void clearWriter() {
-        setWriter(emptyWriter);
-    }
-
     public void beginSourceRecord() {
-        startSize = writer.getSize();
+        startSize = sourceWriter.getSize();
         routedBytes = 0;
     }
 
@@ -65,16 +62,17 @@ public final class OutboxTarget {
 
     /** Returns the record or timer whose callback is running. */
     public Invocation getInvocation() {
-        return Objects.requireNonNull(invocation);
+        return Objects.requireNonNull(findInvocation());
     }
 
     /** Like {@link #getInvocation}, but returns null while a source's record is running. */
     public @Nullable Invocation findInvocation() {
-        return invocation;
+        return activeCallback.findInvocation();
     }
 
     /** Appends {@code record} in the outbox format, or nothing if it is refused. */
     public <T> void writeRecord(BiConsumer<T, ByteWriter> encoder, T record) {
+        ByteWriter writer = getWriter();
         int oldSize = writer.getSize();
         int start = writer.beginSized();
         try {
@@ -84,7 +82,7 @@ public final class OutboxTarget {
             writer.truncate(oldSize);
             throw exception;
         }
-        if (invocation == null && writer.getSize() > SizeLimits.MAX_OUTPUT_BYTES) {
+        if (findInvocation() == null && writer.getSize() > SizeLimits.MAX_OUTPUT_BYTES) {
             throw new UnattributedException(new IllegalStateException(
                     "The records of one task and checkpoint emit outputBytes=%d, above the limit of %d"
                             .formatted(writer.getSize(), SizeLimits.MAX_OUTPUT_BYTES)));
@@ -93,6 +91,11 @@ public final class OutboxTarget {
     }
 
     private void checkOutputMemory() {
-        SizeLimits.checkOutputMemory(writer.getSize() - startSize + routedBytes, maxOutputBytes);
+        SizeLimits.checkOutputMemory(getWriter().getSize() - startSize + routedBytes, maxOutputBytes);
+    }
+
+    private ByteWriter getWriter() {
+        WriteSet writeSet = activeCallback.findWriteSet();
+        return writeSet == null ? sourceWriter : writeSet.output;
     }
 }

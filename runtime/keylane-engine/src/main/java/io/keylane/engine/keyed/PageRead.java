@@ -78,7 +78,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         maxPageBytes = collections.getScanBudget().getMaxPageBytes();
         this.state = state;
         this.request = request;
-        serializer = invocation.key.operator.getValueSerializer(state);
+        serializer = invocation.key.operator.getBoundState(state).valueSerializer();
         neededCount = (int) Math.min(Integer.MAX_VALUE, request.maxElementCount() + 1L);
         boolean isCleared = writeSet != null && writeSet.isCleared(prefix);
         CollectionId id = new CollectionId(invocation.key.shard, prefix);
@@ -115,13 +115,15 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     private E createElement(ByteReader entryKey, V value) {
         return state instanceof MapState<?, ?> map
                 ? (E) Map.entry(
-                        Codecs.readStoredValue(invocation.key.operator.getMapKeySerializer(map), entryKey), value)
+                        Codecs.readStoredValue(
+                                invocation.key.operator.getBoundState(map).getMapKeySerializer(), entryKey),
+                        value)
                 : state.createElement(entryKey, value);
     }
 
     @Override
     public Page<E> get() {
-        if (!isComplete || !loader.isRunning(invocation)) {
+        if (!isComplete || !invocation.isCallbackRunning) {
             throw StateRead.createEarlyAccessException();
         }
         if (entryBytes > maxEntryBytes) {

@@ -33,9 +33,9 @@ final class PointReadLimit {
         return true;
     }
 
-    /** Follows a callback, before its point reads count as outstanding. A scan may need memory that a paused key holds. */
+    /** Follows a callback. A scan may need memory that a paused key holds. */
     void chargeReads(Invocation invocation) {
-        boolean awaitsScanOrCall = invocation.outstandingReadCount > 0;
+        boolean awaitsScanOrCall = invocation.outstandingReadCount > invocation.outstandingFetchCount;
         releaseReads(invocation);
         if (invocation.pointReadCount >= MIN_CHARGED_READ_COUNT && !awaitsScanOrCall) {
             invocation.chargedReadCount = invocation.pointReadCount;

@@ -4,7 +4,6 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
@@ -14,6 +13,7 @@ import io.keylane.api.state.PageRequest;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import io.keylane.engine.keyed.KeyedOperator.BoundState;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.Map;
 import java.util.Objects;
@@ -24,36 +24,28 @@ class RequestReader implements StateReader {
     final StateLoader loader;
     final FunctionServices services;
     final ByteWriter keyWriter = new ByteWriter();
-    private @Nullable Invocation invocation;
-    private @Nullable WriteSet writeSet;
+    private final ActiveCall activeCall;
 
-    RequestReader(StateLoader loader, FunctionServices services) {
+    RequestReader(StateLoader loader, FunctionServices services, ActiveCall activeCall) {
+        this.activeCall = activeCall;
         this.services = services;
         this.loader = loader;
     }
 
-    final void bind(@Nullable Invocation boundInvocation, @Nullable WriteSet boundWriteSet) {
-        invocation = boundInvocation;
-        writeSet = boundWriteSet;
-    }
-
     @Override
     public final <V> StateFuture<V> read(ValueState<V> state) {
-        writeStateKey(state);
-        return requestEntry(state);
+        return requestEntry(writeStateKey(state));
     }
 
     @Override
     public final <M, V> StateFuture<V> read(MapState<M, V> state, M mapKey) {
-        writeMapKey(state, mapKey);
-        return requestEntry(state);
+        return requestEntry(writeMapKey(state, mapKey));
     }
 
     @Override
     public final <I, A, R> StateFuture<R> read(AggregatingState<I, A, R> state) {
         PendingAggregate<I, A, R> pending = findAggregate(state);
-        writeStateKey(state);
-        StateFuture<A> stored = pending == null ? requestEntry(state) : pending.readAccumulator();
+        StateFuture<A> stored = pending == null ? requestEntry(writeStateKey(state)) : pending.readAccumulator();
         return () -> {
             A accumulator = stored.get();
             return accumulator == null ? null : state.getFold().getResult(accumulator);
@@ -63,7 +55,12 @@ class RequestReader implements StateReader {
     @Override
     public final <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPageFrom(
             MapState<M, V> state, M fromMapKey, int maxElementCount) {
-        byte[] fromKey = getInvocation().key.operator.getMapKeySerializer(state).toBytes(fromMapKey);
+        byte[] fromKey = getInvocation()
+                .key
+                .operator
+                .getBoundState(state)
+                .getMapKeySerializer()
+                .toBytes(fromMapKey);
         return readPage(new PageRequest<>(state, fromKey, maxElementCount));
     }
 
@@ -78,7 +75,7 @@ class RequestReader implements StateReader {
                 request.state(),
                 request,
                 keyWriter.toByteArray(),
-                writeSet);
+                activeCall.findWriteSet());
         getDeferredWork().addPageRead(read);
         return read;
     }
@@ -114,10 +111,12 @@ class RequestReader implements StateReader {
     /** Requests the entry of a processing-time timer, which is absent if the timer has fired or was deleted. */
     final StateFuture<byte[]> readProcessingTimer(Timer timer) {
         writeTimerKey(timer.timeMillis(), timer.tag(), TimeDomain.PROCESSING_TIME);
-        return loader.requestEntry(getInvocation(), writeSet, keyWriter.toByteArray(), Serializers.BYTES);
+        return loader.requestEntry(
+                getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), Serializers.BYTES);
     }
 
     final Invocation getInvocation() {
+        Invocation invocation = activeCall.findInvocation();
         if (invocation == null) {
             throw new IllegalStateException(
                     "A StateReader or KeyContext is valid only during the call that received it");
@@ -126,30 +125,31 @@ class RequestReader implements StateReader {
     }
 
     final WriteSet getWriteSet() {
-        return Objects.requireNonNull(writeSet, "A KeyContext is valid only during the call that received it");
+        return Objects.requireNonNull(
+                activeCall.findWriteSet(), "A KeyContext is valid only during the call that received it");
     }
 
     /** Replaces the content of {@code keyWriter} by a storage key. */
-    final void writeStateKey(State<?> state) {
+    final <V> BoundState<V> writeStateKey(State<V> state) {
         OperatorKey key = getInvocation().key;
         keyWriter.truncate(0);
-        StorageKeys.writeStatePrefix(keyWriter, key.operator.getStateId(state), key.bytes);
+        BoundState<V> bound = key.operator.getBoundState(state);
+        StorageKeys.writeStatePrefix(keyWriter, bound.id(), key.bytes);
+        return bound;
     }
 
-    final <M> void writeMapKey(MapState<M, ?> state, M mapKey) {
-        writeStateKey(state);
+    final <M, V> BoundState<V> writeMapKey(MapState<M, V> state, M mapKey) {
+        BoundState<V> bound = writeStateKey(state);
         int prefixLength = keyWriter.getSize();
-        getInvocation()
-                .key
-                .operator
-                .getMapKeySerializer(state)
-                .write(Objects.requireNonNull(mapKey, "mapKey"), keyWriter);
+        bound.getMapKeySerializer().write(Objects.requireNonNull(mapKey, "mapKey"), keyWriter);
         SizeLimits.checkKeySize("map key", keyWriter.getSize() - prefixLength);
+        return bound;
     }
 
-    private <V> StateFuture<V> requestEntry(State<V> state) {
+    private <V> StateFuture<V> requestEntry(BoundState<V> state) {
         SizeLimits.checkReadCount(++getInvocation().pointReadCount, services.budget.getMaxReadCount());
-        Serializer<V> serializer = getInvocation().key.operator.getValueSerializer(state);
-        return loader.requestEntry(getInvocation(), writeSet, keyWriter.toByteArray(), serializer);
+
+        return loader.requestEntry(
+                getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), state.valueSerializer());
     }
 }

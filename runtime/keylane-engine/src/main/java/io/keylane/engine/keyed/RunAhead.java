@@ -73,7 +73,7 @@ final class RunAhead {
     }
 
     private void awaitReads(Invocation shadow) {
-        loader.awaitReads(shadow);
+        loader.lookUpRequests();
         if (shadow.outstandingReadCount == 0) {
             // Depth first, so that a shadow's objects are still in the processor's cache.
             readyShadows.addFirst(shadow);

@@ -35,7 +35,7 @@ final class StateLoader {
     private final StateCache cache;
     private final StateClient client;
     private final Consumer<Invocation> onReadsComplete;
-    private final Runnable onUnawaitedCell;
+
     private final ObjLongConsumer<Invocation> onLargeRead;
 
     private final EntryCursor cell = new EntryCursor();
@@ -47,7 +47,8 @@ final class StateLoader {
     private int prefetchSink;
 
     private List<StateRead<?>> requestedReads = new ArrayList<>();
-    private @Nullable Invocation runningInvocation;
+
+    private ByteReader cellReader = new ByteReader(new byte[0]);
     private long scaledAverageCellBytes = INITIAL_CELL_BYTES * CELL_AVERAGE_WEIGHT;
     private long outstandingFetchCount;
     private long fetchedBytes;
@@ -57,12 +58,11 @@ final class StateLoader {
             StateCache cache,
             StateClient client,
             Consumer<Invocation> onReadsComplete,
-            Runnable onUnawaitedCell,
             ObjLongConsumer<Invocation> onLargeRead) {
         this.cache = cache;
         this.client = client;
         this.onReadsComplete = onReadsComplete;
-        this.onUnawaitedCell = onUnawaitedCell;
+
         this.onLargeRead = onLargeRead;
     }
 
@@ -83,7 +83,7 @@ final class StateLoader {
         return read;
     }
 
-    /** Pins the requested entries that are cached, and fetches the others. */
+    /** Pins the requested entries that are cached, and fetches the others, which then count as outstanding. */
     void lookUpRequests() {
         if (requestedReads.isEmpty()) {
             return;
@@ -97,6 +97,8 @@ final class StateLoader {
                 read.status = StateRead.Status.DELETED;
             } else {
                 outstandingFetchCount++;
+                read.invocation.outstandingFetchCount++;
+                read.invocation.outstandingReadCount++;
                 client.readEntry(read);
             }
         }
@@ -107,7 +109,7 @@ final class StateLoader {
     void prefetchEntries(List<Invocation> records) {
         int bits = 0;
         for (int index = 0; index < records.size(); index++) {
-            bits += records.get(index).touchInput();
+            bits += records.get(index).touchFields();
         }
         int hashCount = 0;
         for (int index = 0; index < records.size(); index++) {
@@ -122,27 +124,13 @@ final class StateLoader {
         cache.prefetchEntries(hashes, hashCount);
     }
 
-    /** Counts the reads of the latest body or callback that are still in flight as outstanding. */
-    void awaitReads(Invocation invocation) {
-        lookUpRequests();
-        for (StateRead<?> read = invocation.lastRead; read != null && read.isRecent(); read = read.previousRead) {
-            if (read.status == StateRead.Status.REQUESTED) {
-                read.isAwaited = true;
-                invocation.outstandingReadCount++;
-            }
-        }
-    }
-
     void completeFetch(StateRead<?> read) {
         outstandingFetchCount--;
         fetchedBytes += READ_OVERHEAD_BYTES + read.cellLength;
         scaledAverageCellBytes += READ_OVERHEAD_BYTES + read.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
         reportFetchedBytes(read.invocation, read.cellLength);
-        if (!read.isAwaited) {
-            onUnawaitedCell.run();
-        } else {
-            finishWait(read.invocation);
-        }
+        read.invocation.outstandingFetchCount--;
+        finishWait(read.invocation);
     }
 
     /** Tells flow control of a cell, or of the pages of a collection, that storage has sent for {@code invocation}. */
@@ -152,7 +140,7 @@ final class StateLoader {
         }
     }
 
-    /** Ends a wait for a scan or an external call, which the invocation counts as an outstanding read. */
+    /** Ends a wait for a fetch, a scan or an external call, which the invocation counts as an outstanding read. */
     void finishWait(Invocation invocation) {
         if (--invocation.outstandingReadCount == 0) {
             onReadsComplete.accept(invocation);
@@ -187,19 +175,21 @@ final class StateLoader {
             if (read.status == StateRead.Status.FETCHED) {
                 releasedFetchCount++;
                 fetchedBytes -= READ_OVERHEAD_BYTES + read.cellLength;
-                cache.addCleanEntry(
-                        read.hash,
-                        read.getShard(),
-                        read.key,
-                        Objects.requireNonNull(read.cellArray),
-                        read.cellOffset,
-                        read.cellLength);
+                if (!read.isOverwritten) {
+                    cache.addCleanEntry(
+                            read.hash,
+                            read.getShard(),
+                            read.key,
+                            Objects.requireNonNull(read.cellArray),
+                            read.cellOffset,
+                            read.cellLength);
+                }
             }
         }
     }
 
     <V> @Nullable V resolveValue(StateRead<V> read, Serializer<V> serializer) {
-        ByteReader cellReader = new ByteReader(read.key);
+
         if (read.status == StateRead.Status.WRITTEN || !cache.findCell(read.hash, read.key, cellReader)) {
             if (read.status == StateRead.Status.DELETED
                     || (read.status == StateRead.Status.FETCHED && cache.hasDeletedPrefix(read.key))) {
@@ -218,12 +208,9 @@ final class StateLoader {
                 : null;
     }
 
-    void setRunningInvocation(@Nullable Invocation invocation) {
-        runningInvocation = invocation;
-    }
-
-    boolean isRunning(Invocation invocation) {
-        return runningInvocation == invocation;
+    /** Keeps the reader young, and releases its last cell; see {@link ActiveCall}. */
+    void renewCellReader() {
+        cellReader = new ByteReader(new byte[0]);
     }
 
     long getReleasedFetchCount() {

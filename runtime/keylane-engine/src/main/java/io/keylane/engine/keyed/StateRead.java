@@ -30,14 +30,13 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     final @Nullable StateRead<?> previousRead;
     Status status = Status.REQUESTED;
 
-    /** Whether the invocation counts this read as outstanding. */
-    boolean isAwaited;
+    /** Whether the invocation has written an entry with this hash, so that the fetched cell is not worth caching. */
+    boolean isOverwritten;
 
     byte @Nullable [] cellArray;
     int cellOffset;
     int cellLength;
 
-    private final int shard;
     private final StateLoader loader;
     private final Serializer<V> serializer;
     private final int callbackCountAtRequest;
@@ -48,14 +47,14 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
         this.key = key;
         this.serializer = serializer;
         hash = StateCache.hashKey(key, 0, key.length);
-        shard = invocation.key.shard;
+
         previousRead = invocation.lastRead;
         callbackCountAtRequest = invocation.callbackCount;
     }
 
     @Override
     public @Nullable V get() {
-        if (!loader.isRunning(invocation) || invocation.callbackCount == callbackCountAtRequest) {
+        if (!invocation.isCallbackRunning || invocation.callbackCount == callbackCountAtRequest) {
             throw createEarlyAccessException();
         }
         return loader.resolveValue(this, serializer);
@@ -63,7 +62,7 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
 
     @Override
     public int getShard() {
-        return shard;
+        return invocation.key.shard;
     }
 
     @Override

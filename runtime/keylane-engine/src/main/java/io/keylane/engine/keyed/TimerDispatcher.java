@@ -6,18 +6,18 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Finds the operator and the key of each due timer, and passes it to the executor.
+ * Finds the operator and the key of each due timer, and passes it to {@link KeyTimers}.
  *
  * <p>Thread ownership: the task's loop.
  */
 public final class TimerDispatcher {
-    private final KeyedExecutor executor;
+    private final KeyTimers timers;
 
     private final int keyGroupCount;
     private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
 
-    public TimerDispatcher(KeyedExecutor executor, int keyGroupCount) {
-        this.executor = executor;
+    public TimerDispatcher(KeyTimers timers, int keyGroupCount) {
+        this.timers = timers;
 
         this.keyGroupCount = keyGroupCount;
     }
@@ -38,6 +38,6 @@ public final class TimerDispatcher {
         }
         int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
         OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupCount);
-        return executor.submitTimer(key, timerKey, decoded);
+        return timers.submitTimer(key, timerKey, decoded);
     }
 }

@@ -182,6 +182,11 @@ final class WriteSet {
         return isTracked || byteCount >= EffectBudget.LARGE_EFFECT_BYTES ? byteCount : 0;
     }
 
+    /** Returns false if {@link #computeOverheadBytes} is 0 for any number of added entries. */
+    boolean mayHaveOverhead() {
+        return storedDeleteBytes > 0 || computeOverheadBytes(entryCount) > 0;
+    }
+
     int getStoredDeleteBytes() {
         return storedDeleteBytes;
     }

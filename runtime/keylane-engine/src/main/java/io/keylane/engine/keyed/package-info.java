@@ -2,7 +2,10 @@
  * The ordered, asynchronous execution of keyed functions.
  *
  * <ul>
- *   <li>Order: {@link KeyedExecutor} keeps a {@link KeyQueue} of {@link Invocation}s for each key with pending work.
+ *   <li>Life cycle: {@link KeyedExecutor} starts, queues, runs and finishes each {@link Invocation}.
+ *   <li>Order: {@link KeyScheduler} keeps a {@link KeyQueue} for each key with pending work.
+ *   <li>Timers: {@link KeyTimers} orders due timers among the records of their key.
+ *   <li>Accounting: {@link PendingWork} counts unfinished invocations for epochs and flow control.
  *   <li>User code: {@link FunctionRunner} calls a body with a {@link RequestReader}, and a callback with a {@link
  *       CallbackContext}.
  *   <li>Reads: {@link StateLoader} resolves entries, {@link DeferredWork} the requests that need the key, and {@link

@@ -21,6 +21,7 @@ public final class ChunkRecordEncoder {
     /** The key, then the record. */
     private final ByteWriter writer = new ByteWriter();
 
+    private final ByteReader reader = new ByteReader(writer.getArray());
     private int keyLength;
 
     /** Serializes the key of {@code record}. */
@@ -69,12 +70,12 @@ public final class ChunkRecordEncoder {
     }
 
     Object decodeKey(Operation.Process<Object, Object, Object> operation) {
-        return operation.keySerializer().read(new ByteReader(writer.getArray(), 0, keyLength));
+        return operation.keySerializer().read(reader.reset(writer.getArray(), 0, keyLength));
     }
 
     Object decodeRecord(Operation.Process<Object, Object, Object> operation) {
         return operation
                 .recordSerializer()
-                .read(new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength));
+                .read(reader.reset(writer.getArray(), keyLength, writer.getSize() - keyLength));
     }
 }

@@ -5,7 +5,6 @@ import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +45,6 @@ public final class PrefetchWindow {
 
     private @Nullable Group openGroup;
     private boolean isTimerScheduled;
-
-    /** Consumes the loads that only serve as prefetches. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
 
     public PrefetchWindow(EventLoop loop, long delayNanos, KeyedExecutor executor, Runnable onDeadline) {
         this.loop = loop;
@@ -92,6 +87,7 @@ public final class PrefetchWindow {
 
     /** Passes on at most about {@code maxCount} elements, and returns their number. */
     public int releaseInput(int maxCount) {
+        executor.startReads();
         openGroup = null;
         int releasedCount = 0;
         long nowNanos = loop.getNanos();
@@ -119,12 +115,6 @@ public final class PrefetchWindow {
 
     private List<Invocation> collectBatch(Group group, boolean isOverdue) {
         List<Invocation> batch = new ArrayList<>(Math.min(MAX_BATCH_SIZE, group.records.size()));
-        int bits = 0;
-        Iterator<Invocation> records = group.records.iterator();
-        for (int count = 0; count < MAX_BATCH_SIZE && records.hasNext(); count++) {
-            bits += records.next().touchFields();
-        }
-        prefetchSink += bits;
         while (batch.size() < MAX_BATCH_SIZE
                 && !group.records.isEmpty()
                 && (isOverdue || group.records.getFirst().hasAllReads())) {

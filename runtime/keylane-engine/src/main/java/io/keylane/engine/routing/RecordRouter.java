@@ -17,10 +17,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Passes each keyed record to the task that owns its key: directly if that is this task, otherwise in a chunk. Either way
- * the key and the record are serialized and read again, so that the outcome does not depend on the owner.
+ * Serializes each keyed record into a chunk for the task that owns its key, and admits the records of chunks. A task's own
+ * records take the same path, so the outcome does not depend on the owner, and pending records are adjacent in memory.
  */
 public final class RecordRouter {
+    private static final int MAX_REUSED_CHUNK_BYTES = 2 << 20;
+
     /** The input of one keyed operator. */
     public static final class Route {
         private final int index;
@@ -69,37 +71,40 @@ public final class RecordRouter {
         return route;
     }
 
-    /** Returns the serialized size of {@code record}. */
-    public int routeRecord(
-            Route route, Object record, boolean hasDeadLetters, Epoch epoch, int partition, long offset) {
+    /** Returns the serialized size of {@code record}. {@link #admitLocalRecords} must follow the poll that has emitted it. */
+    public int routeRecord(Route route, Object record, boolean hasDeadLetters, int partition, long offset) {
         Operation.Process<Object, Object, Object> operation = route.operator.getOperation();
         encoder.encodeKey(operation, record);
         int recordLength = encoder.encodeRecord(operation, record);
-        int keyHash = encoder.getKeyHash();
-        int owner = keyGroupOwners[keyHash % keyGroupOwners.length];
+        if (hasDeadLetters) {
+            encoder.checkReadable(operation);
+        }
+        int owner = keyGroupOwners[encoder.getKeyHash() % keyGroupOwners.length];
+        ByteWriter chunk = chunkWriters[owner];
+        int oldSize = chunk.getSize();
+        encoder.writeToChunk(chunk, route.index, partition, offset);
         if (owner != taskIndex) {
-            if (hasDeadLetters) {
-                encoder.checkReadable(operation);
-            }
-            ByteWriter chunk = chunkWriters[owner];
-            int oldSize = chunk.getSize();
-            encoder.writeToChunk(chunk, route.index, partition, offset);
             chunkRecordCounts[owner]++;
             bufferedBytes += PendingBytes.countRecords(1, chunk.getSize() - oldSize);
-            return recordLength;
         }
-        byte[] keyBytes = encoder.copyKey();
-        Object key = encoder.decodeKey(operation);
-        Object input = encoder.decodeRecord(operation);
-        OperatorKey operatorKey = new OperatorKey(route.operator, keyBytes, keyHash, keyGroupOwners.length);
-        recordCountsByKeyGroup[keyHash % keyGroupOwners.length]++;
-        Invocation invocation = new Invocation(
-                operatorKey, epoch, input, partition, offset, Invocation.NO_SENDER, keyBytes.length + recordLength);
-        if (needsInputBytes(operation)) {
-            invocation.setInputBytes(encoder.copyRecord());
-        }
-        window.addRecord(invocation, key);
         return recordLength;
+    }
+
+    /** Admits the routed records whose keys this task owns. */
+    public void admitLocalRecords(Epoch epoch) {
+        ByteWriter writer = chunkWriters[taskIndex];
+        for (var chunk = new ByteReader(writer.getArray(), 0, writer.getSize()); chunk.getRemainingBytes() > 0; ) {
+            admitRecord(chunk, epoch, Invocation.NO_SENDER);
+        }
+        clearChunk(taskIndex);
+    }
+
+    private void clearChunk(int task) {
+        if (chunkWriters[task].getArray().length > MAX_REUSED_CHUNK_BYTES) {
+            chunkWriters[task] = new ByteWriter(0);
+        } else {
+            chunkWriters[task].truncate(0);
+        }
     }
 
     /** The function may change a mutable record before it throws. */
@@ -107,22 +112,24 @@ public final class RecordRouter {
         return operation.deadLetters() != null && !operation.recordSerializer().isImmutable();
     }
 
-    /** Admits the next record of a chunk from the exchange. */
+    /** Admits the next record of a chunk. */
     void admitRecord(ByteReader chunk, Epoch epoch, int senderIndex) {
         int start = chunk.getPosition();
         KeyedOperator operator = routes.get(chunk.readVarInt()).operator;
         Operation.Process<Object, Object, Object> operation = operator.getOperation();
         byte[] keyBytes = chunk.readSizedBytes();
+        int keyOffset = chunk.getPosition() - keyBytes.length;
         int partition = chunk.readVarInt() - 1;
         long offset = chunk.readVarLong() - 1;
         int recordLength = chunk.readVarInt();
         int recordOffset = chunk.skipBytes(recordLength);
         byte[] origin = hasOrigins ? chunk.readSizedBytes() : null;
+        ByteReader reader = new ByteReader(chunk.getArray(), keyOffset, keyBytes.length);
         Object key;
         Object input;
         try {
-            key = operation.keySerializer().read(new ByteReader(keyBytes));
-            input = operation.recordSerializer().read(new ByteReader(chunk.getArray(), recordOffset, recordLength));
+            key = operation.keySerializer().read(reader);
+            input = operation.recordSerializer().read(reader.reset(chunk.getArray(), recordOffset, recordLength));
         } catch (Throwable exception) {
             throw new OperatorException(operation.name(), operator.locateRecord(partition, offset), exception);
         }
@@ -158,7 +165,7 @@ public final class RecordRouter {
                 chunks.add(chunk);
                 bufferedBytes -= PendingBytes.countChunk(chunk);
                 chunkRecordCounts[task] = 0;
-                writer.truncate(0);
+                clearChunk(task);
             }
         }
         return chunks;

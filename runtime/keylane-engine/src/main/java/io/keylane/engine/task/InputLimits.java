@@ -29,9 +29,7 @@ final class InputLimits {
 
     /** Returns whether any limit has risen. */
     boolean finishRound(long durationNanos, long addedEpochBytes, long nowNanos) {
-        if (parts.chainedOutput != null) {
-            parts.chainedOutput.finishRound(parts.flows.getFlow(0), parts.flows.getTimerFlow());
-        }
+        parts.outputEdge.finishRound();
         long callLimit = updateCallLimit();
         long finishedBytes = 0;
         long finishedCount = 0;
@@ -45,7 +43,7 @@ final class InputLimits {
             InputFlow flow = parts.flows.getFlow(flowIndex);
             FlowController controller = flow.getController();
             long oldLimitBytes = controller.getLimitBytes();
-            flow.getLargeWrites().finishRound(parts.epochs.getOpenEpoch().getNumber(), addedEpochBytes);
+            flow.getLargeWrites().finishRound(parts.state.epochs.getOpenEpoch().getNumber(), addedEpochBytes);
             controller.setMayHaveSlowKey(
                     flow != parts.flows.getTimerFlow() && flow.hasMadeCalls() && parts.executor.getBlockedCount() > 0);
             controller.setProvisionalLimit(parts.keyMonitor.computeProvisionalRecordLimit(flowIndex));

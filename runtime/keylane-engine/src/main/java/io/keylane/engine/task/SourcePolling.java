@@ -118,6 +118,7 @@ final class SourcePolling {
                 readableFlows.clear(flowIndex);
                 nextPollNanos = loop.getNanos() + batchDelayNanos;
             }
+            router.admitLocalRecords(sources.getEpoch());
             admission.finishPoll(sources.getRecordCount() - pollStartCount);
         }
         return (int) (sources.getRecordCount() - oldRecordCount);

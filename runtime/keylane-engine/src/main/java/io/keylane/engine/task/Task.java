@@ -3,8 +3,6 @@ package io.keylane.engine.task;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.RedactedException;
-import io.keylane.engine.source.WatermarkEncoding;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.List;
@@ -19,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class Task implements TaskInput, ExchangeReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Task.class);
 
+    private final TaskContext context;
     private final TaskComponents parts;
     private final TaskRounds rounds;
     private boolean isRunning;
@@ -27,6 +26,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private long completedEpoch;
 
     public Task(TaskContext context) {
+        this.context = context;
         parts = new TaskComponents(context, this::scheduleRound);
         rounds = new TaskRounds(parts);
         completedEpoch = context.assignment().parent().epoch();
@@ -36,12 +36,10 @@ public final class Task implements TaskInput, ExchangeReceiver {
     public void start() {
         isRunning = !isClosed;
         runGuarded(() -> {
-            parts.pipeline.connectGraph();
+            parts.input.connectGraph();
             parts.meters.registerMeters(parts);
             parts.timers.startLoading();
-            parts.processingTimers.startLoading(parts.limits.stateCacheBytes() / 8);
-            parts.idlePartitions.start(this::scheduleRound);
-            parts.polling.openReaders(this::scheduleRound);
+            parts.input.openSources(this::scheduleRound);
             scheduleRound();
         });
     }
@@ -49,11 +47,9 @@ public final class Task implements TaskInput, ExchangeReceiver {
     @Override
     public void triggerCheckpoint(long epoch) {
         runGuarded(() -> {
-            while (parts.sources.getEpoch().getNumber() <= epoch) {
+            while (parts.input.getSourceEpoch() <= epoch) {
                 parts.drainBudget.recordTrigger(parts.loop.getNanos());
-                parts.polling.emitOutput(true);
-                parts.sources.switchEpoch(
-                        parts.epochs.getEpoch(parts.sources.getEpoch().getNumber() + 1));
+                parts.input.emitBarrier();
             }
         });
     }
@@ -66,27 +62,27 @@ public final class Task implements TaskInput, ExchangeReceiver {
     @Override
     public void receiveChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
 
-        parts.inputs.addChunk(senderIndex, chunk);
+        parts.input.getExchangeInput().addChunk(senderIndex, chunk);
         scheduleRound();
     }
 
     @Override
     public void receiveWatermark(long watermark) {
         long arrivalNanos = parts.loop.getNanos();
-        parts.inputs.addWatermark(() -> applyWatermark(watermark, arrivalNanos));
+        parts.input.getExchangeInput().addWatermark(() -> parts.timers.applyWatermark(watermark, arrivalNanos));
         scheduleRound();
     }
 
     @Override
     public void receiveProposedWatermark(long watermark) {
-        parts.sources.proposeWatermark(watermark);
+        parts.input.proposeWatermark(watermark);
         scheduleRound();
     }
 
     @Override
     public void receiveBarrier(long epoch) {
         parts.drainBudget.recordAlignment(parts.loop.getNanos());
-        parts.inputs.addBarrier(() -> applyBarrier(epoch));
+        parts.input.getExchangeInput().addBarrier(() -> applyBarrier(epoch));
         scheduleRound();
     }
 
@@ -95,13 +91,10 @@ public final class Task implements TaskInput, ExchangeReceiver {
         if (isRunning && epoch > completedEpoch) {
             completedEpoch = epoch;
 
-            parts.cache.completeCheckpoint(epoch);
-            parts.timers.completeCheckpoint(new CheckpointId(parts.attempt, epoch));
-            parts.services.getCollections().completeCheckpoint(new CheckpointId(parts.attempt, epoch));
-            parts.epochs.completeCheckpoint(epoch);
+            parts.state.completeCheckpoint(epoch);
             parts.flows.completeCheckpoint(epoch);
             parts.overloads.completeCheckpoint(
-                    epoch, parts.sources.getEpoch().getNumber(), parts.epochs.getIncompleteBytes());
+                    epoch, parts.input.getSourceEpoch(), parts.state.epochs.getIncompleteBytes());
             if (rounds.isWaitingForBudget()) {
                 scheduleRound();
             }
@@ -110,11 +103,9 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     @Override
     public void grantOutputCredit(int flowIndex, long byteCount) {
-        parts.polling.grantCredit(flowIndex, byteCount);
-        if (parts.chainedOutput != null) {
-            parts.chainedOutput.grantCredit(byteCount);
-        }
-        if (parts.polling.mayHaveRecords() || parts.timerAdmission.hasRefusedTimer()) {
+        parts.input.grantCredit(flowIndex, byteCount);
+        parts.outputEdge.grantCredit(byteCount);
+        if (parts.input.mayHaveSourceRecords() || parts.timers.hasRefusedTimer()) {
             scheduleRound();
         }
     }
@@ -122,23 +113,19 @@ public final class Task implements TaskInput, ExchangeReceiver {
     @Override
     public void setUsableBuffer(int flowIndex, long byteCount) {
         parts.flows.getFlow(flowIndex).setUsableBuffer(byteCount);
-        if (parts.polling.mayHaveRecords()) {
+        if (parts.input.mayHaveSourceRecords()) {
             scheduleRound();
         }
     }
 
     /** See {@link ChainedOutput#recordJobOutput}. */
     public void recordJobOutput(long inputBytes, long outputBytes) {
-        if (parts.chainedOutput != null) {
-            parts.chainedOutput.recordJobOutput(inputBytes, outputBytes);
-        }
+        parts.outputEdge.recordJobOutput(inputBytes, outputBytes);
     }
 
     /** Returns the input of this fragment of a chained job whose output would use {@code outputCreditBytes}. */
     public long computeInputCredit(long outputCreditBytes) {
-        return parts.chainedOutput == null
-                ? outputCreditBytes
-                : parts.chainedOutput.computeInputCredit(outputCreditBytes);
+        return parts.outputEdge.computeInputCredit(outputCreditBytes);
     }
 
     @Override
@@ -149,12 +136,12 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     @Override
     public long getRecordCount(int keyGroup) {
-        return parts.router.getRecordCount(keyGroup);
+        return parts.input.getRecordCount(keyGroup);
     }
 
     @Override
     public long getTotalLoad() {
-        return parts.sources.getRecordCount() / 2 + parts.executor.getFinishedRecordCount();
+        return parts.input.getSourceRecordCount() / 2 + parts.executor.getFinishedRecordCount();
     }
 
     @Override
@@ -169,12 +156,11 @@ public final class Task implements TaskInput, ExchangeReceiver {
             isRunning = false;
             parts.client.close();
             parts.overloads.close();
-            parts.services.getCollections().getScanBudget().releasePermit();
+            parts.state.collections.getScanBudget().releasePermit();
             parts.services.getCalls().close();
-            parts.idlePartitions.close();
             parts.meters.removeMeters();
             try {
-                parts.sources.closeReaders();
+                parts.input.closeSources();
             } catch (RuntimeException exception) {
                 LOG.warn("Closing a source reader failed", RedactedException.redactException(exception));
             }
@@ -202,30 +188,24 @@ public final class Task implements TaskInput, ExchangeReceiver {
         try {
             action.run();
         } catch (Throwable exception) {
-            LOG.warn("Task failed in attempt={}", parts.attempt, RedactedException.redactException(exception));
+            LOG.warn(
+                    "Task failed in attempt={}",
+                    context.assignment().attempt(),
+                    RedactedException.redactException(exception));
             close();
-            parts.retainedCaches.discardCaches();
+            context.environment().caches().discardCaches();
             parts.listener.reportFailure(OperatorException.describeFailure(exception));
         }
     }
 
-    private void applyWatermark(long encodedWatermark, long arrivalNanos) {
-        long watermark = WatermarkEncoding.decodeWatermark(encodedWatermark);
-        parts.watermarks.raiseExpiryLimit(WatermarkEncoding.decodeExpiryLimit(encodedWatermark));
-        parts.processingTimers.raiseInputWatermark(watermark);
-        parts.timers.advanceCursor(parts.timerAdmission);
-        parts.watermarkLatency.addWatermark(watermark, arrivalNanos);
-        parts.watermarkLatency.recordProgress(parts.timers.getCursor().watermark(), parts.loop.getNanos());
-    }
-
     private void applyBarrier(long epoch) {
-        parts.epochs.closeEpoch(epoch);
+        parts.state.epochs.closeEpoch(epoch);
         parts.overloads.recordBarrier(epoch);
         // Timers come in rare bursts, which have a deadline. So their limit does not shrink while it is unused.
         for (int flowIndex = 0; flowIndex < parts.flows.getSourceFlowCount(); flowIndex++) {
             parts.flows.getFlow(flowIndex).getController().finishEpoch(parts.isChained);
         }
-        parts.timerAdmission.beginEpoch();
+        parts.timers.beginEpoch();
         parts.executor.releaseHeldRecords();
     }
 }

@@ -39,31 +39,20 @@ final class TaskBudgets {
     private boolean isCacheFull;
     private long checkpointRequestEpoch;
 
-    /** {@code epochBytes} is that of {@code limits}, or less on a small heap. {@code floor} names the task's attempt and the epoch of its parent. */
-    TaskBudgets(
-            TaskLimits limits,
-            long epochBytes,
-            InputFlows flows,
-            LargeRecordBudget largeRecords,
-            CheckpointId floor,
-            StateCache cache,
-            CollectionCache collections,
-            TimerService timers,
-            EpochQueue epochs,
-            KeyedExecutor executor,
-            StateClient client) {
-        this.limits = limits;
+    /** {@code epochBytes} is that of the task's limits, or less on a small heap. */
+    TaskBudgets(TaskContext context, long epochBytes, InputFlows flows, TaskState state, KeyedExecutor executor) {
         this.epochBytes = epochBytes;
         this.flows = flows;
-        this.largeRecords = largeRecords;
-
-        this.floor = floor;
-        this.cache = cache;
-        this.collections = collections;
-        this.timers = timers;
-        this.epochs = epochs;
         this.executor = executor;
-        this.client = client;
+        limits = context.limits();
+        largeRecords = context.environment().largeRecords();
+        floor = new CheckpointId(
+                context.assignment().attempt(), context.assignment().parent().epoch());
+        client = context.client();
+        cache = state.cache;
+        collections = state.collections;
+        timers = state.timers;
+        epochs = state.epochs;
     }
 
     void setPaused(boolean paused) {

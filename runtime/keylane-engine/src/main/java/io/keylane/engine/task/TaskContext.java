@@ -5,6 +5,7 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.stateclient.StateClient;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,4 +23,21 @@ public record TaskContext(
         TaskListener listener,
         TaskEnvironment environment,
         @Nullable Fragment fragment,
-        MeterRegistry registry) {}
+        MeterRegistry registry) {
+    /** Returns the key groups that the task owns, ascending. */
+    int[] listShards() {
+        int[] owners = assignment.keyGroupOwners();
+        return IntStream.range(0, owners.length)
+                .filter(shard -> owners[shard] == taskIndex)
+                .toArray();
+    }
+
+    /** Returns the keyed depth of the task's operators, which is 0 for the sources of a chained job. */
+    int getKeyedDepth() {
+        return fragment == null ? 1 : fragment.getIndex();
+    }
+
+    boolean isLastFragment() {
+        return graph.getKeyedOperators(getKeyedDepth() + 1).isEmpty();
+    }
+}

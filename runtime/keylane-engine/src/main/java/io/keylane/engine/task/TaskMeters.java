@@ -71,27 +71,31 @@ final class TaskMeters {
     }
 
     void registerMeters(TaskComponents parts) {
-        addCounter("keylane.task.source.records", parts.sources::getRecordCount);
-        addGauge("keylane.task.source.lag", parts.sources::computeLag);
+        addCounter("keylane.task.source.records", parts.input::getSourceRecordCount);
+        addGauge("keylane.task.source.lag", parts.input::computeSourceLag);
         addCounter("keylane.task.keyed.records", parts.executor::getFinishedRecordCount);
         addCounter("keylane.task.timers.fired", parts.executor::getFiredTimerCount);
-        addCounter("keylane.task.remote.writes", parts.epochs::getStagedEntryCount);
+        addCounter("keylane.task.remote.writes", parts.state.epochs::getStagedEntryCount);
         addGauge("keylane.task.records.pending", parts.executor::getPendingCount);
         addGauge("keylane.task.records.limit", parts.flows::getLimitRecordCount);
         addGauge("keylane.task.keys.active", parts.executor::getActiveKeyCount);
         addGauge("keylane.task.records.blocked", parts.executor::getBlockedCount);
-        addGauge("keylane.task.cache.bytes", () -> parts.cache.getByteCount() + parts.budgets.getReservedCacheBytes());
+        addGauge(
+                "keylane.task.cache.bytes",
+                () -> parts.state.cache.getByteCount() + parts.budgets.getReservedCacheBytes());
         addGauge("keylane.task.calls.in.flight", parts.services.getCalls()::getRunningCount);
         addCounter("keylane.task.call.timeouts", parts.services.getCalls()::getTimeoutCount);
         for (RecordOutcome outcome : RecordOutcome.values()) {
             addCounter(
                     "keylane.task.record.outcomes",
-                    () -> parts.counter.getTotal(outcome),
+                    () -> parts.state.counter.getTotal(outcome),
                     "outcome",
                     outcome.getLabel());
         }
         if (!parts.isSourceFragment) {
-            addGauge("keylane.task.watermark", () -> parts.timers.getCursor().watermark());
+            addGauge(
+                    "keylane.task.watermark",
+                    () -> parts.state.timers.getCursor().watermark());
         }
     }
 }

@@ -1,7 +1,5 @@
 package io.keylane.engine.task;
 
-import io.keylane.api.function.TimeDomain;
-
 /**
  * The rounds of one task. A round admits timers and input as far as the budgets allow, runs the keys that are ready,
  * and stages the epochs that have drained. Each part is bounded, so that the thread's other work gets its turn.
@@ -9,11 +7,6 @@ import io.keylane.api.function.TimeDomain;
  * <p>Thread ownership: the task's loop.
  */
 final class TaskRounds {
-    private static final int MAX_ADMISSIONS_PER_ROUND = 1024;
-
-    /** The task's own partitions keep this share of a round while input from other tasks waits. */
-    private static final int MIN_POLLS_PER_ROUND = 256;
-
     private static final int MAX_RELEASES_PER_ROUND = 2048;
 
     /** More than the releases, so that the queue of a hot key shrinks. */
@@ -24,7 +17,6 @@ final class TaskRounds {
 
     private boolean isWaitingForReads;
     private boolean isWaitingForBudget;
-    private boolean startsWithProcessingTimers;
 
     TaskRounds(TaskComponents parts) {
         this.parts = parts;
@@ -39,73 +31,55 @@ final class TaskRounds {
     /** Runs the round that was requested at {@code requestNanos}, and returns whether another one is needed. */
     boolean runRound(long requestNanos) {
 
-        long oldEffectBytes = parts.epochs.getIncompleteBytes();
+        long oldEffectBytes = parts.state.epochs.getIncompleteBytes();
 
         parts.budgets.evictEntries();
-        parts.services.getCollections().getScanBudget().admitWaiters();
-        admitTimers();
-        int admissionCount = parts.inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
+        parts.state.collections.getScanBudget().admitWaiters();
+        parts.timers.admitTimers();
+        int admissionCount = parts.input.admitExchangeInput();
         long pollStartNanos = parts.loop.getNanos();
-        int maxPollCount = parts.inputs.isEmpty() ? MAX_ADMISSIONS_PER_ROUND : MIN_POLLS_PER_ROUND;
-        admissionCount += parts.polling.pollRecords(parts.timerAdmission.shouldPauseSources() ? 0 : maxPollCount);
+        admissionCount += parts.input.pollSources(parts.timers.shouldPauseSources());
         // A barrier does not wait for the reading of sources, whose records may also finish on other tasks.
         long pollNanos = parts.loop.getNanos() - pollStartNanos;
-        parts.idlePartitions.setBackpressured(parts.polling.isBackpressured());
-        parts.polling.emitOutput(false);
+        parts.input.emitOutput();
         parts.executor.startReads();
         parts.client.flushReads();
 
         long oldPendingCount = parts.executor.getPendingCount();
-        int releasedCount = parts.window.releaseInput(MAX_RELEASES_PER_ROUND);
+        int releasedCount = parts.input.releaseInput(MAX_RELEASES_PER_ROUND);
         boolean hasReadyKeys = parts.executor.runReadyKeys(MAX_CALLBACKS_PER_ROUND);
         parts.client.flushReads();
-        parts.epochs.stageDrainedEpochs();
+        parts.state.epochs.stageDrainedEpochs();
         parts.budgets.evictEntries();
         long nowNanos = parts.loop.getNanos();
         boolean hasHigherLimit = inputLimits.finishRound(
-                nowNanos - requestNanos - pollNanos, parts.epochs.getIncompleteBytes() - oldEffectBytes, nowNanos);
+                nowNanos - requestNanos - pollNanos,
+                parts.state.epochs.getIncompleteBytes() - oldEffectBytes,
+                nowNanos);
         parts.keyMonitor.updateReports(parts.executor);
-        parts.watermarkLatency.recordProgress(parts.timers.getCursor().watermark(), nowNanos);
+        parts.timers.recordProgress(nowNanos);
+        long sourceEpoch = parts.input.getSourceEpoch();
         if (parts.budgets.shouldRequestCheckpoint(
-                parts.sources.getEpoch().getNumber(), parts.areTimersWaitingForBarrier())) {
+                sourceEpoch, parts.timers.hasRefusedTimer() && parts.outputEdge.needsBarrierForTimer(sourceEpoch))) {
             parts.listener.requestCheckpoint();
         }
 
         // Finished work frees budget, which input that was refused in this round can use.
-        boolean hasProgress = admissionCount + releasedCount + parts.timerAdmission.getRoundCount() > 0
+        boolean hasProgress = admissionCount + releasedCount > 0
+                || parts.timers.hasAdmittedTimer()
                 || parts.executor.getPendingCount() != oldPendingCount
                 || hasHigherLimit;
-        boolean hasWaitingWork =
-                !parts.inputs.isEmpty() || parts.polling.mayHaveRecords() || parts.timerAdmission.hasRefusedTimer();
-        if (isWaitingForReads != (hasWaitingWork || parts.epochs.getOldestEpoch() != parts.sources.getEpoch())) {
+        boolean hasWaitingWork = parts.input.hasWaitingInput() || parts.timers.hasRefusedTimer();
+        if (isWaitingForReads
+                != (hasWaitingWork || parts.state.epochs.getOldestEpoch().getNumber() != sourceEpoch)) {
             isWaitingForReads = !isWaitingForReads;
             parts.client.addWaitingTasks(isWaitingForReads ? 1 : -1);
         }
         isWaitingForBudget = hasWaitingWork || parts.budgets.isAnyFlowPaused();
-        boolean hasTimerWork = parts.processingTimers.hasChanged() || parts.processingTimers.finishInput();
+        boolean hasTimerWork = parts.timers.finishRound();
         return hasReadyKeys
                 || hasTimerWork
                 || releasedCount >= MAX_RELEASES_PER_ROUND
                 || (hasProgress && hasWaitingWork);
-    }
-
-    /** Both time domains share one budget. The one that has used it first is second in the next round. */
-    private void admitTimers() {
-        parts.timerAdmission.beginRound();
-        boolean isProcessingTimeFirst = startsWithProcessingTimers;
-        admitTimers(isProcessingTimeFirst);
-        if (parts.timerAdmission.getRoundCount() > 0) {
-            startsWithProcessingTimers = !isProcessingTimeFirst;
-        }
-        admitTimers(!isProcessingTimeFirst);
-    }
-
-    private void admitTimers(boolean isProcessingTime) {
-        parts.timerAdmission.admitDeferredTimers(isProcessingTime ? TimeDomain.PROCESSING_TIME : TimeDomain.EVENT_TIME);
-        if (isProcessingTime) {
-            parts.processingTimers.admitDueTimers();
-        } else {
-            parts.timers.advanceCursor(parts.timerAdmission);
-        }
     }
 }

@@ -1,13 +1,10 @@
 package io.keylane.engine.timer;
 
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.state.State;
+import io.keylane.engine.cache.EntryConsumer;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Map;
-import java.util.function.IntFunction;
 
 /**
  * The timers that one epoch set or deleted, in the order of the changes. They are not sorted, because a sorted structure
@@ -20,7 +17,7 @@ public final class TimerChanges {
 
     private static final int RECENT_SLOT_COUNT = 1024;
     private static final int INITIAL_CAPACITY = 16;
-    private static final int CHANGE_OVERHEAD_BYTES = 2 * Integer.BYTES + 1;
+    private static final int CHANGE_OVERHEAD_BYTES = 2 * Integer.BYTES;
 
     /** Receives one change. */
     interface ChangeConsumer {
@@ -29,11 +26,10 @@ public final class TimerChanges {
 
     final long epoch;
 
-    /** The key of change i is the range from {@code keyOffsets[i]} to {@code keyOffsets[i + 1]}. */
-    private final ByteWriter keys = new ByteWriter();
+    /** Change i is the entry from {@code entryOffsets[i]} to {@code entryOffsets[i + 1]}. Its last byte is its cell. */
+    private final ByteWriter entries = new ByteWriter();
 
-    private final BitSet setFlags = new BitSet();
-    private int[] keyOffsets = new int[INITIAL_CAPACITY + 1];
+    private int[] entryOffsets = new int[INITIAL_CAPACITY + 1];
     private int[] shards = new int[INITIAL_CAPACITY];
 
     /** For each hash slot, the index of the latest change with that slot, plus 1. */
@@ -55,35 +51,25 @@ public final class TimerChanges {
             index = appendChange(shard, timerKey);
             recentChanges[slot] = index + 1;
         }
-        setFlags.set(index, isSet);
+        entries.getArray()[getCellOffset(index)] = encodeCell(isSet);
     }
 
     public long getByteCount() {
-        return keys.getSize() + (long) changeCount * CHANGE_OVERHEAD_BYTES;
+        return entries.getSize() + (long) changeCount * CHANGE_OVERHEAD_BYTES;
     }
 
-    /** Adds the bytes that {@link #writeEntries} would append to {@code bytesByShard}. */
-    public void countEntryBytes(Map<Integer, Long> bytesByShard) {
-        ByteWriter writer = new ByteWriter();
-        for (int index = 0; index < changeCount; index++) {
-            writer.truncate(0);
-            writeEntry(writer, keys.getArray(), keyOffsets[index], keyOffsets[index + 1] - keyOffsets[index], false);
-            bytesByShard.merge(shards[index], (long) writer.getSize(), Long::sum);
-        }
-    }
-
-    /** Appends each change as an entry to the writer of its shard. Returns their number. */
-    public int writeEntries(IntFunction<ByteWriter> shardWriters) {
-        for (int index = 0; index < changeCount; index++) {
-            int offset = keyOffsets[index];
-            writeEntry(
-                    shardWriters.apply(shards[index]),
-                    keys.getArray(),
-                    offset,
-                    keyOffsets[index + 1] - offset,
-                    setFlags.get(index));
-        }
+    public int getChangeCount() {
         return changeCount;
+    }
+
+    public void forEachEntry(EntryConsumer consumer) {
+        for (int index = 0; index < changeCount; index++) {
+            consumer.acceptEntries(
+                    shards[index],
+                    entries.getArray(),
+                    entryOffsets[index],
+                    entryOffsets[index + 1] - entryOffsets[index]);
+        }
     }
 
     /** Passes on the changes of {@code shard} in {@code [fromKey, toKey)}, in order. */
@@ -91,33 +77,42 @@ public final class TimerChanges {
         for (int index = 0; index < changeCount; index++) {
             if (shards[index] == shard && compareKey(index, fromKey) >= 0 && compareKey(index, toKey) < 0) {
                 consumer.acceptChange(
-                        Arrays.copyOfRange(keys.getArray(), keyOffsets[index], keyOffsets[index + 1]),
-                        setFlags.get(index));
+                        Arrays.copyOfRange(entries.getArray(), getKeyOffset(index), getCellOffset(index)),
+                        entries.getArray()[getCellOffset(index)] == encodeCell(true));
             }
         }
     }
 
     static void writeEntry(ByteWriter writer, byte[] bytes, int keyOffset, int keyLength, boolean isSet) {
         Entries.writeKey(writer, bytes, keyOffset, keyLength);
-        if (isSet) {
-            Entries.writeCell(writer, bytes, 0, 0, State.NO_EXPIRY);
-        } else {
-            Entries.writeAbsentCell(writer);
-        }
+        writer.writeByte(encodeCell(isSet));
+    }
+
+    private static byte encodeCell(boolean isSet) {
+        return isSet ? Entries.EMPTY_CELL : Entries.ABSENT_CELL;
+    }
+
+    private int getKeyOffset(int index) {
+        return Entries.getKeyOffset(entries.getArray(), entryOffsets[index]);
+    }
+
+    private int getCellOffset(int index) {
+        return entryOffsets[index + 1] - 1;
     }
 
     private int appendChange(int shard, byte[] timerKey) {
         if (changeCount == shards.length) {
             shards = Arrays.copyOf(shards, 2 * changeCount);
-            keyOffsets = Arrays.copyOf(keyOffsets, 2 * changeCount + 1);
+            entryOffsets = Arrays.copyOf(entryOffsets, 2 * changeCount + 1);
         }
-        keys.writeBytes(timerKey);
+        writeEntry(entries, timerKey, 0, timerKey.length, false);
         shards[changeCount] = shard;
-        keyOffsets[changeCount + 1] = keys.getSize();
+        entryOffsets[changeCount + 1] = entries.getSize();
         return changeCount++;
     }
 
     private int compareKey(int index, byte[] key) {
-        return Arrays.compareUnsigned(keys.getArray(), keyOffsets[index], keyOffsets[index + 1], key, 0, key.length);
+        return Arrays.compareUnsigned(
+                entries.getArray(), getKeyOffset(index), getCellOffset(index), key, 0, key.length);
     }
 }

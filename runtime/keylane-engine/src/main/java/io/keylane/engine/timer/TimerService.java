@@ -1,5 +1,7 @@
 package io.keylane.engine.timer;
 
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.stateclient.StateClient;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The cursor never passes a shard's bound, so it passes no timer that is only in storage.
  *   <li>An epoch's changes stay until its checkpoint has completed and no scan with a lower floor is outstanding. So a
  *       page, overlaid with the retained changes, is current.
+ *   <li>A change that its shard does not have yet is after the input watermark, so the cursor cannot reach it.
  * </ul>
  */
 public final class TimerService {
@@ -30,6 +33,9 @@ public final class TimerService {
 
     /** Bounds the bytes that are copied to insert one timer. */
     private static final int MAX_SHARD_BUDGET_BYTES = 256 << 10;
+
+    private static final int MAX_BATCH_BYTES = 64 << 10;
+    private static final int BATCH_BUDGET_DIVISOR = 16;
 
     /** Receives the timers that the cursor passes, in order. */
     public interface DueTimerHandler {
@@ -54,6 +60,11 @@ public final class TimerService {
     private final TreeSet<ShardTimers> shardsByHead = new TreeSet<>(TimerService::compareHeads);
     private final ArrayDeque<TimerChanges> retainedChanges = new ArrayDeque<>();
     private final long shardBudgetBytes;
+    private final long maxBatchBytes;
+    /** Changes, each as shard, 1 if set, and key. A shard that got them one at a time would never be in the processor's cache. */
+    private final ByteWriter changeBatch = new ByteWriter();
+
+    private long earliestBatchMillis = Long.MAX_VALUE;
     private CheckpointId completed;
     private TimerCursor cursor;
     private byte[] targetBound = StorageKeys.getTimerUpperBound(Long.MIN_VALUE);
@@ -72,6 +83,7 @@ public final class TimerService {
         this.onPageLoaded = onPageLoaded;
         completed = parent;
         shardBudgetBytes = Math.min(MAX_SHARD_BUDGET_BYTES, budgetBytes / shards.length);
+        maxBatchBytes = Math.min(MAX_BATCH_BYTES, budgetBytes / BATCH_BUDGET_DIVISOR);
         shardsByKeyGroup = new ShardTimers[keyGroupWatermarks.length];
         for (int shard : shards) {
             ShardTimers timers =
@@ -109,6 +121,7 @@ public final class TimerService {
         if (watermark > inputWatermark) {
             inputWatermark = watermark;
             targetBound = StorageKeys.getTimerUpperBound(watermark);
+            distributeChangesIfNeeded();
         }
     }
 
@@ -133,19 +146,17 @@ public final class TimerService {
     }
 
     public long getLoadedBytes() {
-        return loadedBytes;
+        return loadedBytes + changeBatch.getSize();
     }
 
     /** Sets or deletes a timer that is not due. */
     public void changeTimer(TimerChanges changes, int shard, byte[] timerKey, boolean isSet) {
-        ShardTimers timers = Objects.requireNonNull(shardsByKeyGroup[shard]);
         changes.recordChange(shard, timerKey, isSet);
-        loadedBytes -= timers.getByteCount();
-        boolean mayHaveNewHead = timers.changeTimer(timerKey, isSet);
-        loadedBytes += timers.getByteCount();
-        if (mayHaveNewHead) {
-            updateShard(timers, timers.getByteCount());
-        }
+        changeBatch.writeVarLong(shard);
+        changeBatch.writeByte(isSet ? 1 : 0);
+        changeBatch.writeSizedBytes(timerKey, 0, timerKey.length);
+        earliestBatchMillis = Math.min(earliestBatchMillis, StorageKeys.getTimerTime(timerKey));
+        distributeChangesIfNeeded();
     }
 
     /** Moves the cursor toward the input watermark, as far as timers are loaded and {@code handler} accepts them. */
@@ -183,6 +194,25 @@ public final class TimerService {
         if (cursor.watermark() < inputWatermark) {
             handler.handleHorizon();
         }
+    }
+
+    private void distributeChangesIfNeeded() {
+        if (earliestBatchMillis > inputWatermark && changeBatch.getSize() <= maxBatchBytes) {
+            return;
+        }
+        for (var batch = new ByteReader(changeBatch.getArray(), 0, changeBatch.getSize());
+                batch.getRemainingBytes() > 0; ) {
+            ShardTimers timers = Objects.requireNonNull(shardsByKeyGroup[batch.readVarInt()]);
+            boolean isSet = batch.readByte() == 1;
+            long oldByteCount = timers.getByteCount();
+            if (timers.changeTimer(batch.readSizedBytes(), isSet)) {
+                updateShard(timers, oldByteCount);
+            } else {
+                loadedBytes += timers.getByteCount() - oldByteCount;
+            }
+        }
+        changeBatch.truncate(0);
+        earliestBatchMillis = Long.MAX_VALUE;
     }
 
     private byte[] findBound(DueTimerHandler handler) {

@@ -96,7 +96,40 @@ class StateCacheTest {
         assertThat(cache.getByteCount()).isLessThanOrEqualTo(budgetBytes);
     }
 
+    @Test
+    void forgetsEvictedEntriesWhenPageIdsWrap() {
+        var cache = new StateCache(8_000, 0);
+        int pageIdCount = 1 << 16;
+        // Each entry has a page of its own.
+        for (int epoch = 1; epoch <= 2 * pageIdCount; epoch++) {
+            String key = "key-" + epoch % pageIdCount;
+            cache.openEpoch(epoch);
+            assertThat(findValue(cache, key)).isNull();
+            writeValue(cache, new DirtyEntries(epoch), key, "x".repeat(100));
+            cache.completeCheckpoint(epoch);
+            assertThat(cache.evictPages(0)).isTrue();
+            assertThat(findValue(cache, "key-" + Math.max(1, epoch - 20) % pageIdCount))
+                    .isNotNull();
+        }
+    }
+
+    @Test
+    void distinguishesManyKeysWithOneHash() {
+        var cache = new StateCache(1 << 20, 0);
+        var dirty = new DirtyEntries(1);
+        for (int index = 0; index < 600; index++) {
+            writeValue(cache, dirty, "colliding-" + index, "" + index);
+        }
+        for (int index = 0; index < 600; index++) {
+            assertThat(findValue(cache, "colliding-" + index)).isEqualTo("" + index);
+        }
+        assertThat(findValue(cache, "colliding-absent")).isNull();
+    }
+
     private static int hashKey(String key) {
+        if (key.startsWith("colliding-")) {
+            return 1;
+        }
         return StateCache.hashKey(key.getBytes(UTF_8), 0, key.length());
     }
 
@@ -104,9 +137,12 @@ class StateCacheTest {
         var writer = new ByteWriter();
         Entries.writeKey(writer, key.getBytes(UTF_8), 0, key.length());
         Entries.writeCell(writer, value.getBytes(UTF_8), 0, value.length(), State.NO_EXPIRY);
-        var entry = new EntryCursor();
-        entry.readEntry(new ByteReader(writer.getArray()));
-        cache.writeEntry(dirty, 0, writer.getArray(), 0, entry);
+        // Mixes both kinds of writes.
+        if (value.length() % 2 == 0) {
+            cache.writeEntry(dirty, 0, hashKey(key), writer.getArray(), 0, writer.getSize());
+        } else {
+            cache.queueWrite(dirty, 0, hashKey(key), writer.getArray(), 0, writer.getSize());
+        }
     }
 
     private static String findValue(StateCache cache, String key) {
@@ -121,7 +157,7 @@ class StateCacheTest {
 
     private static List<String> copyEntries(StateCache cache, DirtyEntries dirty) {
         var writer = new ByteWriter();
-        cache.copyDirtyEntries(dirty, shard -> writer);
+        cache.forEachDirtyEntry(dirty, (shard, array, offset, length) -> writer.writeBytes(array, offset, length));
         byte[] bytes = writer.toByteArray();
         List<String> entries = new ArrayList<>();
         var entry = new EntryCursor();

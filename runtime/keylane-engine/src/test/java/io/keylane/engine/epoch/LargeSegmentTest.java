@@ -3,7 +3,6 @@ package io.keylane.engine.epoch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
 import io.keylane.engine.cache.StateCache;
@@ -11,7 +10,6 @@ import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
-import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.MessageCodec;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
@@ -45,9 +43,8 @@ class LargeSegmentTest {
             ByteWriter writer = new ByteWriter();
             Entries.writeKey(writer, new byte[] {key}, 0, 1);
             Entries.writeCell(writer, new byte[VALUE_BYTES], 0, VALUE_BYTES, State.NO_EXPIRY);
-            EntryCursor entry = new EntryCursor();
-            entry.readEntry(new ByteReader(writer.getArray()));
-            cache.writeEntry(epochs.getOpenEpoch().getDirtyEntries(), 0, writer.getArray(), 0, entry);
+
+            cache.writeEntry(epochs.getOpenEpoch().getDirtyEntries(), 0, key, writer.getArray(), 0, writer.getSize());
         }
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long oldAllocatedBytes = threads.getCurrentThreadAllocatedBytes();

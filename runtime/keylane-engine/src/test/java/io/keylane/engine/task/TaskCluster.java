@@ -221,6 +221,8 @@ final class TaskCluster {
         for (Segment segment : checkpoint.segments()) {
             assertThat(OutboxCodec.decodeOutbox(segment.outbox()))
                     .isEqualTo(checkpoint.segments().indexOf(segment) == 0 ? checkpoint.outbox() : new byte[0]);
+            assertThat(segment.checksum())
+                    .isEqualTo(new Segment(segment.shard(), segment.entries(), segment.outbox()).checksum());
             storage.applySegment(checkpoint.epoch(), checkpoint.expiryWatermark(), segment);
         }
     }

@@ -18,6 +18,11 @@ import io.keylane.api.state.State;
  */
 public final class Entries {
 
+    /** The only byte of the cell of a deleted or absent entry. */
+    public static final byte ABSENT_CELL = 0;
+    /** The only byte of a cell with an empty value that never expires. */
+    public static final byte EMPTY_CELL = 1;
+
     private Entries() {}
 
     public static void writeKey(ByteWriter writer, byte[] key, int offset, int length) {
@@ -25,7 +30,7 @@ public final class Entries {
     }
 
     public static void writeAbsentCell(ByteWriter writer) {
-        writer.writeByte(0);
+        writer.writeByte(ABSENT_CELL);
     }
 
     /** {@code expiry} is the lowest watermark at which the value is expired, or {@link State#NO_EXPIRY}. */
