@@ -5,12 +5,9 @@ One file per design decision: the problem, the options with their numbers, and w
 
 | Component | Decisions |
 |---|---|
-| Execution | [execution-model](execution-model.md), [cache-and-timers](cache-and-timers.md), [collections](collections.md), [chained-keyby](chained-keyby.md), [task-threads](task-threads.md), [timer-pacing](timer-pacing.md), [windows-and-time](windows-and-time.md), [bounded-input](bounded-input.md), [event-time-faults](event-time-faults.md), [worker-cpu](worker-cpu.md) |
+| Execution | [execution-model](execution-model.md), [cache-and-timers](cache-and-timers.md), [collections](collections.md), [chained-keyby](chained-keyby.md), [task-threads](task-threads.md), [timer-pacing](timer-pacing.md), [windows-and-time](windows-and-time.md), [bounded-input](bounded-input.md), [event-time-faults](event-time-faults.md), [worker-cpu](worker-cpu.md), [record-path](record-path.md) |
 | Exchange and flow control | [exchange](exchange.md), [flow-control](flow-control.md), [input-limit](input-limit.md), [stall-buffers](stall-buffers.md) |
 | Checkpoints and coordinators | [elastic-checkpoints](elastic-checkpoints.md), [local-recovery](local-recovery.md), [checkpoint-commit-cost](checkpoint-commit-cost.md), [coordinator-commands](coordinator-commands.md), [coordinator-durability](coordinator-durability.md), [coordinator-states](coordinator-states.md), [raft-transport](raft-transport.md), [rescaling](rescaling.md), [partial-failures](partial-failures.md), [slow-worker-handovers](slow-worker-handovers.md), [diagnosis](diagnosis.md) |
-| Execution | [execution-model](execution-model.md), [cache-and-timers](cache-and-timers.md), [collections](collections.md), [chained-keyby](chained-keyby.md), [task-threads](task-threads.md), [timer-pacing](timer-pacing.md), [windows-and-time](windows-and-time.md), [bounded-input](bounded-input.md), [event-time-faults](event-time-faults.md), [worker-cpu](worker-cpu.md), [record-path](record-path.md) |
-| Exchange and flow control | [exchange](exchange.md), [flow-control](flow-control.md), [input-limit](input-limit.md) |
-| Checkpoints and coordinators | [elastic-checkpoints](elastic-checkpoints.md), [local-recovery](local-recovery.md), [checkpoint-commit-cost](checkpoint-commit-cost.md), [coordinator-commands](coordinator-commands.md), [coordinator-durability](coordinator-durability.md), [coordinator-states](coordinator-states.md), [raft-transport](raft-transport.md), [rescaling](rescaling.md), [partial-failures](partial-failures.md), [diagnosis](diagnosis.md) |
 | Network | [channels](channels.md), [transport](transport.md), [tagged-fields](tagged-fields.md) |
 | Storage nodes | [segment-log](segment-log.md), [storage-client](storage-client.md), [storage-reads](storage-reads.md), [online-lookups](online-lookups.md), [storage-cpu](storage-cpu.md), [replica-repair](replica-repair.md), [run-repair](run-repair.md), [run-copies](run-copies.md), [scrub](scrub.md), [shard-placement](shard-placement.md) |
 | Store | [store](store.md), [store-memory](store-memory.md), [store-damage](store-damage.md), [large-state](large-state.md) |
@@ -18,7 +15,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | Formats and job API | [record-serializers](record-serializers.md), [schema-evolution](schema-evolution.md), [value-fidelity](value-fidelity.md), [dead-letters](dead-letters.md), [job-harness](job-harness.md), [unsafe-defaults](unsafe-defaults.md) |
 | Tools | [command-line](command-line.md), [deployment-examples](deployment-examples.md), [run-savepoints](run-savepoints.md), [state-editing](state-editing.md) |
 | Measurements | [baseline](baseline.md), [headline](headline.md), [latency](latency.md), [ablation](ablation.md), [scale](scale.md), [production-conditions](production-conditions.md), [library-costs](library-costs.md), [correctness-costs](correctness-costs.md) |
-| Tests and reviews | [simulation](simulation.md), [chaos](chaos.md), [power-loss](power-loss.md), [promise-check](promise-check.md), [code-review](code-review.md), [design-review](design-review.md), [dependency-assumptions](dependency-assumptions.md) |
+| Tests and reviews | [simulation](simulation.md), [chaos](chaos.md), [power-loss](power-loss.md), [promise-check](promise-check.md), [lookup-and-elastic-histories](lookup-and-elastic-histories.md), [code-review](code-review.md), [design-review](design-review.md), [dependency-assumptions](dependency-assumptions.md) |
 
 ## Superseded decisions
 

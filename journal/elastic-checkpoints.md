@@ -43,6 +43,14 @@ so only the ratios are meaningful. The runs alternated, and all output was verif
 | Worst partition's p99, ms | 919, 909, 904 | 960, 796, 811 | 555 and 538 |
 | CPU seconds of all nodes | 82, 76, 78 | 78, 78, 73 | |
 
+With the [stall buffers](stall-buffers.md), `elastic` then ran once per scenario on an idle machine with 32 cores: 8 workers, 6 storage nodes and 100,000 events/s for 60 s, with verified output and no new attempt.
+
+| Scenario | Median partition's p50; p99, ms | Worst partition's p99, ms |
+|---|---|---|
+| Quiet | 109; 166 | 168 |
+| One worker is paused for 0.5 s in each 2.5 s | 97; 141 | 618 |
+| All workers and storage nodes lose 10 to 68% of their time, in stalls of 15 ms | 173; 312 | 432 |
+
 ## Checks so far
 
 All ran with `elastic` forced, on four cores of an overloaded machine.

@@ -45,6 +45,9 @@ overloaded machine, so these are single runs of 10 s, and their latencies mean n
 
 That is about half a core for the gateway, and a fifth of a core per storage node. Writing JSON had 116 of the gateway's 357 Java samples.
 
+One run of `benchmarks/run lookups --sampled --scale 0.2 --rate 100000 --seconds 40` on an idle machine with 32 cores passed verification. The job's p99 was 162 ms with and without lookups
+when no latency was injected, and **190 against 146 ms** with `remote`, which misses the limit of 10%. That build's summary omitted the lookups' own latency.
+
 ## Hedging
 
 3,000 simulated requests of 10 keys under `remote`, with one latency draw per key and no time for HTTP:

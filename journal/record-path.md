@@ -50,6 +50,19 @@ No method of the engine has more than 5%. Parser, serializers and functions alon
 
 In the last row, a round has about two records. It probably pays for renewing the young objects and for the second pass over the segments. That was not profiled. Long histories were not measured.
 
+## In a cluster
+
+These changes and the stall buffers ran alternately with 0.3.0, on a machine of their own with 32 cores: `benchmarks/run headline --sampled --seconds 40 --workload-set cards=2000000`. All six runs passed verification.
+
+| At 300,000 events/s | 0.3.0 | With the changes |
+|---|---|---|
+| Events per CPU-second | 30,023; 34,475; 31,046 | 31,543; 30,439; 34,623 |
+| The same, for the workers alone | 56,316; 64,211; 57,705 | 60,147; 58,579; 65,726 |
+| p99, ms | 210; 188; 197 | 193; 217; 183 |
+| Seconds that the virtual CPUs waited for the host | 61; 2; 13 | 20; 49; 1 |
+
+**No gain is measurable.** The host's load moves the result by 14%, and 9% of the task thread is about 3% of the total.
+
 ## Wrong guesses and failures
 
 | Guess | Experiment, one pair each | Result |
