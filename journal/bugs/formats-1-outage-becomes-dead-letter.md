@@ -94,4 +94,21 @@ Comparing only mappers loses records if a job shares one between its format and 
 **Left.** A record's tree is not traced if it is copied, read again by a nested deserializer, or bound by an `ObjectReader` or a mapper that is not from `createMapperBuilder`. Its error restarts the job until it is declared.
 With a shared mapper, two responses still count as the record's: a bare scalar whose node Jackson shares with the record, such as `true`, and tokens that are replayed after the response's end, as for a `defaultImpl`.
 
-**Test.** `ServiceResponseTest`. Its four responses became dead letters before the fix.
+## Replaced: no error that passes through the job's code is invalid data
+
+**Problem.** The cases left above still lost valid records, and so did `context.readTreeAsValue` of a response. The origin of a tree cannot be known.
+
+**Rule.** An error that passes through the job's code needs a declaration, whatever it was reading. The only exception is a record that a second parse, without any binding, finds malformed. `ParserOrigins` is deleted.
+
+| How to know that the job's code was running | Result |
+|---|---|
+| Wrap each callback | Rejected after reading Jackson's source. Deserializers, converters, creators, enum factories, setters, builders, type id resolvers and problem handlers each need another hook. A missed one, or a mapper that the job builds itself, loses records. |
+| The stack trace of the error, up to the format's frame | Chosen. It covers every callback. Only code of the JDK, Jackson and the format itself may be in it, and an empty trace keeps the record. Unlike the earlier list of clients' frames, missing evidence causes a restart. |
+
+Jackson drops the exception of a map key's creator, so `CreatedKeyDeserializer` passes it on.
+
+**Left.** The JVM records 1,024 frames, so the job's frame is missed below a response that is nested several hundred levels deep.
+
+**Cost.** A deserializer that lets Jackson refuse the record's own values must now catch that error and declare it.
+
+**Test.** `ServiceResponseTest`.

@@ -6,46 +6,73 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import io.keylane.api.function.InvalidRecordException;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Separates the exceptions of a job's constructors, accessors and deserializers from Jackson's refusals of a value. */
+/** An exception that passes through the job's code makes a value invalid only if its class declares that. */
 final class ApplicationFailures {
     private ApplicationFailures() {}
 
     /**
-     * Returns what the job's code threw, or null if Jackson or that code has declared the value invalid.
+     * Returns what the job's code threw or passed on, or null if Jackson or that code has declared the value invalid.
      *
      * @param inputParser the parser of the value's bytes, or null during a write
      */
     static @Nullable Exception findFailure(Exception exception, @Nullable JsonParser inputParser) {
+        if (InvalidRecordException.isDeclaredBy(exception)) {
+            return null;
+        }
+        boolean isFromFormat = exception instanceof JsonProcessingException && !mayPassThroughApplication(exception);
         // Jackson adds a path to any exception with exactly these classes.
         boolean isWrapper =
                 exception.getClass() == JsonMappingException.class || exception instanceof ValueInstantiationException;
-        if (isWrapper && exception.getCause() instanceof Exception cause) {
-            return isNullElementRefusal((JsonMappingException) exception, inputParser)
+        if (exception.getCause() instanceof Exception cause
+                && (isWrapper || (isFromFormat && hasApplicationFrame(cause)))) {
+            return isFromFormat && !hasApplicationFrame(cause) && isNullElementRefusal(exception, inputParser)
                     ? null
                     : findFailure(cause, inputParser);
         }
-        boolean isRefusal = exception instanceof JsonProcessingException refusal
-                && !readsOtherInput(refusal.getProcessor(), inputParser);
-        return isRefusal || InvalidRecordException.isDeclaredBy(exception) ? null : exception;
+        return isFromFormat ? null : exception;
+    }
+
+    private static boolean mayPassThroughApplication(Exception exception) {
+        return exception.getStackTrace().length == 0 || hasApplicationFrame(exception);
+    }
+
+    /** Returns whether the job's code was running, inside the call of the format, when {@code exception} was created. */
+    private static boolean hasApplicationFrame(Exception exception) {
+        return !Arrays.stream(exception.getStackTrace())
+                .takeWhile(frame -> !frame.getClassName().equals(JsonFormat.class.getName()))
+                .allMatch(ApplicationFailures::isFormatFrame);
+    }
+
+    /** The format consists of the JDK, Jackson and this library. All other code is the job's. */
+    private static boolean isFormatFrame(StackTraceElement frame) {
+        try {
+            Class<?> type = Class.forName(frame.getClassName(), false, JsonFormat.class.getClassLoader());
+            return isFromJdk(type)
+                    || ExactBinding.isJacksonClass(type)
+                    || type.getProtectionDomain().equals(JsonFormat.class.getProtectionDomain());
+        } catch (ClassNotFoundException classOfJobLoader) {
+            return false;
+        }
+    }
+
+    static boolean isFromJdk(Class<?> type) {
+        return type.getClassLoader() == null || type.getClassLoader().equals(ClassLoader.getPlatformClassLoader());
     }
 
     /** Jackson passes a null element to its container without a deserializer, and a {@code TreeSet}, for example, throws. */
-    private static boolean isNullElementRefusal(JsonMappingException exception, @Nullable JsonParser inputParser) {
-        var path = exception.getPath();
-        Object owner = path.isEmpty() ? null : path.get(path.size() - 1).getFrom();
+    private static boolean isNullElementRefusal(Exception exception, @Nullable JsonParser inputParser) {
+        Object owner = exception instanceof JsonMappingException mapping
+                        && !mapping.getPath().isEmpty()
+                ? mapping.getPath().get(mapping.getPath().size() - 1).getFrom()
+                : null;
         return (owner instanceof Collection || owner instanceof Map)
                 && exception.getCause() instanceof NullPointerException
                 && inputParser != null
                 && inputParser.hasToken(JsonToken.VALUE_NULL);
-    }
-
-    /** The job's code may bind a service's response, from text, buffered tokens or a tree. */
-    private static boolean readsOtherInput(@Nullable Object processor, @Nullable JsonParser inputParser) {
-        return processor instanceof JsonParser parser
-                && (inputParser == null || !ParserOrigins.isDerivedFrom(parser, inputParser));
     }
 }

@@ -19,6 +19,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
+import com.fasterxml.jackson.databind.deser.std.StdKeyDeserializer;
 import com.fasterxml.jackson.databind.deser.std.StringDeserializer;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -75,12 +76,21 @@ final class ExactBinding extends BeanDeserializerModifier {
 
     /** Returns whether {@code converter}, a serializer or deserializer, is not the application's own. */
     static boolean isFromJackson(Object converter) {
-        return converter.getClass().getName().startsWith("com.fasterxml.jackson.");
+        return isJacksonClass(converter.getClass());
+    }
+
+    static boolean isJacksonClass(Class<?> type) {
+        return type.getName().startsWith("com.fasterxml.jackson.");
     }
 
     @Override
     public KeyDeserializer modifyKeyDeserializer(
             DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+        if (isFromJackson(deserializer)
+                && deserializer instanceof StdKeyDeserializer standard
+                && !ApplicationFailures.isFromJdk(type.getRawClass())) {
+            return new CreatedKeyDeserializer(standard);
+        }
         return isFromJackson(deserializer) && !type.isTypeOrSuperTypeOf(String.class)
                 ? new MapKeyCheck.ExactKeyDeserializer(deserializer, type.getRawClass())
                 : deserializer;

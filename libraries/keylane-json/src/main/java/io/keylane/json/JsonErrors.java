@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Names the field and cause of a parse error. Jackson's own messages quote values, which must stay out of logs. */
 final class JsonErrors {
     static final String INCOMPLETE_VALUE = "the JSON value is incomplete";
+    static final String TRAILING_VALUE = "another JSON value follows the first";
 
     /** The messages of Jackson's parser that quote at most one character of the input. */
     private static final Pattern SAFE_SYNTAX_ERROR = Pattern.compile(
@@ -166,7 +167,7 @@ final class JsonErrors {
         String message = mismatch.getOriginalMessage();
         Class<?> type = mismatch.getTargetType();
         if (message.startsWith("Trailing token")) {
-            return "another JSON value follows the first";
+            return TRAILING_VALUE;
         } else if (message.startsWith("No content")) {
             return "there is no JSON value";
         } else if (message.startsWith("Missing required")

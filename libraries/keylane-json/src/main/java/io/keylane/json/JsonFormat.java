@@ -179,7 +179,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         var sameBytes = new ByteReader(reader.getArray(), reader.getPosition(), reader.getRemainingBytes());
         try {
             return readValue(objectReader, reader);
-        } catch (MalformedBytesException refusal) {
+        } catch (MalformedBytesException | CodecException refusal) {
             String message = String.valueOf(refusal.getMessage());
             if (!message.endsWith(FieldNameCheck.CONFLICTING_VALUES)
                     && !message.contains(FieldNameCheck.REPEATED_PARAMETER)) {
@@ -206,20 +206,40 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     private static <V> @Nullable V readNullableValue(ObjectReader objectReader, ByteReader reader) {
         int length = reader.getRemainingBytes();
         int offset = reader.skipBytes(length);
-        var storedFactory = (JsonFactory) objectReader.getAttributes().getAttribute(JsonFactory.class);
-        var check = (DuplicateFieldCheck) objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class);
-        try (JsonParser parser = storedFactory != null
-                ? storedFactory.createParser(reader.getArray(), offset, length)
-                : objectReader.createParser(reader.getArray(), offset, length)) {
-            ParserOrigins.startTracing(parser);
+        try (JsonParser parser = createParser(objectReader, reader.getArray(), offset, length)) {
             try {
-                return objectReader.readValue(
-                        storedFactory == null && check != null ? check.wrapParser(parser) : parser);
+                return objectReader.readValue(parser);
             } catch (Exception exception) {
-                throw JsonErrors.createReadError(exception, parser);
+                RuntimeException error = JsonErrors.createReadError(exception, parser);
+                if (error instanceof CodecException) {
+                    checkSyntax(createParser(objectReader, reader.getArray(), offset, length));
+                }
+                throw error;
             }
-        } catch (IOException unknownEncoding) {
-            throw new MalformedBytesException(JsonErrors.describeError(unknownEncoding));
+        } catch (IOException malformedJson) {
+            throw new MalformedBytesException(JsonErrors.describeError(malformedJson));
+        }
+    }
+
+    private static JsonParser createParser(ObjectReader objectReader, byte[] bytes, int offset, int length)
+            throws IOException {
+        if (objectReader.getAttributes().getAttribute(JsonFactory.class) instanceof JsonFactory storedFactory) {
+            return storedFactory.createParser(bytes, offset, length);
+        }
+        JsonParser parser = objectReader.createParser(bytes, offset, length);
+        return objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class) instanceof DuplicateFieldCheck check
+                ? check.wrapParser(parser)
+                : parser;
+    }
+
+    /** Reads one value without any code of the job, and closes {@code parser}. */
+    private static void checkSyntax(JsonParser parser) throws IOException {
+        try (parser) {
+            parser.nextToken();
+            parser.skipChildren();
+            if (parser.nextToken() != null) {
+                throw new RefusedValueException(parser, JsonErrors.TRAILING_VALUE);
+            }
         }
     }
 
@@ -293,7 +313,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
         try {
             return readInput(new ByteReader(bytes));
-        } catch (MalformedBytesException refusal) {
+        } catch (MalformedBytesException | CodecException refusal) {
             try {
                 T value = readValue(storedReader, new ByteReader(bytes));
                 ObjectWriter releasedWriter = objectWriter.withAttribute(ZonedPatterns.KEEPS_JACKSON_TEXT, true);

@@ -14,7 +14,7 @@ final class MapperBuilder extends JsonMapper.Builder {
     private static final String EXPLICIT_ZONE_IDS = "keylane.explicit-zone-ids";
 
     MapperBuilder(JsonFactory factory) {
-        super(ParserOrigins.createMapper(factory));
+        super(new JsonMapper(factory));
         _mapper.enable(ZONE_IDS);
     }
 

@@ -103,9 +103,7 @@ final class StoredKeyNumbers {
         public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
             if (!isStoredKey(context)) {
                 try {
-                    var tree = (JsonNode) super.deserialize(parser, context);
-                    ParserOrigins.registerTree(tree, parser);
-                    return tree;
+                    return super.deserialize(parser, context);
                 } catch (NumberFormatException quotesValue) {
                     throw RefusedValueException.forType(parser, Number.class);
                 }

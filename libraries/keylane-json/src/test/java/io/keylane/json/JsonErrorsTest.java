@@ -77,7 +77,6 @@ class JsonErrorsTest {
     @ValueSource(
             strings = {
                 "{\"account\":\"v4111\"}",
-                "{\"account\":\"p4111\"}",
                 "{\"account\":\"m4111\"}",
                 "{\"amount\":4111e99999999999}",
                 "{\"amount\":x4111}",
@@ -95,7 +94,13 @@ class JsonErrorsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{\"card\":\"4111 x\"}", "{\"account\":\"4111 x\"}", "{\"account\":\"i4111\"}"})
+    @ValueSource(
+            strings = {
+                "{\"card\":\"4111 x\"}",
+                "{\"account\":\"4111 x\"}",
+                "{\"account\":\"i4111\"}",
+                "{\"account\":\"p4111\"}"
+            })
     void omitsValueFromFailureOfApplication(String json) {
         assertThatThrownBy(() -> JsonFormat.forClass(Payment.class).fromBytes(json.getBytes(UTF_8)))
                 .isInstanceOf(CodecException.class)

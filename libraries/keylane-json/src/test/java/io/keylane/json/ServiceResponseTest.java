@@ -3,6 +3,7 @@ package io.keylane.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.core.JsonParser;
@@ -11,15 +12,19 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Jackson binds trees and buffered tokens with further parsers, both for a record and for a service's response. */
+/** The job's code may bind a service's response, so an error that passes through it needs a declaration. */
 class ServiceResponseTest {
-    private static final JsonFormat<Payment> FORMAT = JsonFormat.forClass(Payment.class);
+    private static final ObjectMapper MAPPER = JsonFormat.createMapperBuilder().build();
+    private static final JsonFormat<Payment> FORMAT = JsonFormat.forClass(Payment.class, MAPPER);
 
     record Schema(int id) {}
 
@@ -37,10 +42,55 @@ class ServiceResponseTest {
             @JsonDeserialize(using = SubtreeDeserializer.class)
             Schema subtree,
 
-            @JsonDeserialize(using = SubtreeDeserializer.class)
-            Schema codecSubtree,
+            @JsonDeserialize(using = NameDeserializer.class) String name,
+            TypedSchema typed,
+            Account account,
+            Merchant merchant,
+            Network network,
+            Map<Account, Long> byAccount,
+            Map<Network, Long> byNetwork) {}
 
-            TypedSchema typed) {}
+    private static void callService(String text) throws IOException {
+        if (text.equals("invalid")) {
+            throw new InvalidRecordException("The service refused the value");
+        }
+        MAPPER.readValue("{\"error\":503}", TypedSchema.class);
+    }
+
+    public static final class Account {
+        public Account(String text) throws IOException {
+            callService(text);
+        }
+    }
+
+    public static final class Merchant {
+        public void setName(String text) throws IOException {
+            callService(text);
+        }
+    }
+
+    enum Network {
+        DEBIT;
+
+        @JsonCreator
+        static Network findNetwork(String text) throws IOException {
+            callService(text);
+            return DEBIT;
+        }
+    }
+
+    static final class NameDeserializer extends FromStringDeserializer<String> {
+        private static final long serialVersionUID = 1;
+
+        NameDeserializer() {
+            super(String.class);
+        }
+
+        @Override
+        protected String _deserialize(String text, DeserializationContext context) {
+            throw text.equals("invalid") ? new InvalidRecordException(text) : new IllegalArgumentException(text);
+        }
+    }
 
     static final class ResponseDeserializer extends JsonDeserializer<Object> {
         @Override
@@ -52,6 +102,8 @@ class ServiceResponseTest {
                 case "treeToValue" -> mapper.treeToValue(response, Schema.class);
                 case "reader" -> mapper.readerFor(Schema.class).readValue(response);
                 case "traverse" -> mapper.readValue(response.traverse(), Schema.class);
+                case "context" -> context.readTreeAsValue(response, Schema.class);
+                case "defaultImpl" -> mapper.readValue("{\"error\":503}", TypedSchema.class);
                 default -> mapper.readValue("{\"id\":5000000000,\"type\":\"schema\"}", TypedSchema.class);
             };
         }
@@ -60,14 +112,16 @@ class ServiceResponseTest {
     static final class SubtreeDeserializer extends JsonDeserializer<Schema> {
         @Override
         public Schema deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            return parser.currentName().equals("subtree")
-                    ? context.readTreeAsValue(context.readTree(parser), Schema.class)
-                    : parser.getCodec().treeToValue(parser.readValueAsTree(), Schema.class);
+            try {
+                return context.readTreeAsValue(context.readTree(parser), Schema.class);
+            } catch (JsonProcessingException exception) {
+                throw new InvalidRecordException("The schema is invalid", exception);
+            }
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"treeToValue", "reader", "traverse", "buffered"})
+    @ValueSource(strings = {"treeToValue", "reader", "traverse", "context", "defaultImpl", "buffered"})
     void keepsRecordIfResponseCannotBeBound(String binding) {
         for (String field : new String[] {"sharedMapper", "separateMapper"}) {
             byte[] json = "{\"%s\":\"%s\"}".formatted(field, binding).getBytes(UTF_8);
@@ -82,6 +136,32 @@ class ServiceResponseTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "{\"name\":\"#\"}",
+                "{\"account\":\"#\"}",
+                "{\"merchant\":{\"name\":\"#\"}}",
+                "{\"network\":\"#\"}",
+                "{\"byAccount\":{\"#\":1}}",
+                "{\"byNetwork\":{\"#\":1}}"
+            })
+    void discardsRecordOnlyIfCallbackDeclaresItInvalid(String template) {
+        assertThatThrownBy(
+                        () -> FORMAT.fromBytes(template.replace("#", "outage").getBytes(UTF_8)))
+                .isInstanceOf(CodecException.class);
+        assertThatThrownBy(
+                        () -> FORMAT.fromBytes(template.replace("#", "invalid").getBytes(UTF_8)))
+                .isInstanceOf(MalformedBytesException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"id\":x}}", "{\"id\":", "{\"id\":1,\"id\":2}}", "\"a\\q\"}", "\"context\"} 1"})
+    void refusesMalformedJsonThatDeserializerReads(String suffix) {
+        assertThatThrownBy(() -> FORMAT.fromBytes(("{\"sharedMapper\":" + suffix).getBytes(UTF_8)))
+                .isInstanceOf(MalformedBytesException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "{}",
                 "{\"error\":503}",
                 "{\"id\":[]}",
@@ -89,10 +169,10 @@ class ServiceResponseTest {
                 "{\"id\":5000000000}",
                 "{\"id\":5000000000,\"type\":\"schema\"}"
             })
-    void refusesInvalidRecordInTreeOrBuffer(String schema) {
+    void refusesInvalidRecordInBufferOrDeclaredTree(String schema) {
         assertThatThrownBy(() -> JsonFormat.forClass(TypedSchema.class).fromBytes(schema.getBytes(UTF_8)))
                 .isInstanceOf(MalformedBytesException.class);
-        for (String field : new String[] {"subtree", "codecSubtree", "typed"}) {
+        for (String field : new String[] {"subtree", "typed"}) {
             byte[] json = "{\"%s\":%s}".formatted(field, schema).getBytes(UTF_8);
 
             assertThatThrownBy(() -> FORMAT.fromBytes(json)).as(field).isInstanceOf(MalformedBytesException.class);
