@@ -51,6 +51,11 @@ record EitherSerializer<A, B>(Serializer<A> first, Serializer<B> second) impleme
     }
 
     @Override
+    public boolean isLossless() {
+        return first.isLossless() && second.isLossless();
+    }
+
+    @Override
     public boolean isImmutable() {
         return first.isImmutable() && second.isImmutable();
     }

@@ -95,6 +95,11 @@ final class StoredEitherSerializer<A, B> implements Serializer<Either<A, B>> {
     }
 
     @Override
+    public boolean isLossless() {
+        return declared.isLossless();
+    }
+
+    @Override
     public boolean isImmutable() {
         return declared.isImmutable();
     }

@@ -89,6 +89,12 @@ final class RecordSerializer<T> implements Serializer<T> {
         return recordClass;
     }
 
+    /** The contract of {@link Record} requires that a record equals the copy that is constructed from its components. */
+    @Override
+    public boolean isLossless() {
+        return true;
+    }
+
     @Override
     public boolean isImmutable() {
         return codec.isImmutable();

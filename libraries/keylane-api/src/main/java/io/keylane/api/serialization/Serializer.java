@@ -57,6 +57,14 @@ public interface Serializer<T> {
     }
 
     /**
+     * Returns whether {@link #read} returns a value equal to the written one. If that is also {@linkplain #isImmutable immutable},
+     * the engine may use the written object instead of reading its bytes.
+     */
+    default boolean isLossless() {
+        return false;
+    }
+
+    /**
      * Is called when a job declares this serializer for keys or map keys.
      *
      * @throws IllegalArgumentException if equal values may give different bytes, which would split a key's state

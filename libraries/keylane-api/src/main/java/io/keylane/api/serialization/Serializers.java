@@ -97,6 +97,11 @@ public final class Serializers {
         }
 
         @Override
+        public boolean isLossless() {
+            return true;
+        }
+
+        @Override
         public Class<T> getValueClass() {
             return valueClass;
         }

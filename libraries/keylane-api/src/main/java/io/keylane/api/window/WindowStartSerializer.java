@@ -25,6 +25,11 @@ record WindowStartSerializer(String parameters) implements Serializer<Long> {
     }
 
     @Override
+    public boolean isLossless() {
+        return true;
+    }
+
+    @Override
     public boolean isImmutable() {
         return true;
     }

@@ -152,6 +152,11 @@ class SerializersTest {
     }
 
     @Test
+    void declaresBuiltInSerializersLossless() {
+        assertThat(List.of(LEAF, TREE, Serializers.STRING, Serializers.BYTES)).allMatch(Serializer::isLossless);
+    }
+
+    @Test
     void allowsOnlyAnnotatedNullsInStrictRecord() {
         Serializer<Strict> strict = Serializers.forStrictRecord(Strict.class);
         Strict valid = new Strict("a", null, Arrays.asList("b", null), List.of(1L));
