@@ -6,15 +6,24 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /** Looks up committed state through a gateway. It reuses connections, and does not retry. Thread-safe. */
 public final class GatewayClient {
@@ -38,12 +47,33 @@ public final class GatewayClient {
         this(url, token, HttpClient.newHttpClient(), DEFAULT_TIMEOUT);
     }
 
-    /** For HTTPS, the SSL context of {@code httpClient} must trust the cluster's {@code ca.crt}. */
+    /** For HTTPS, the SSL context of {@code httpClient} must trust the cluster's authority; see {@link #createHttpsClient}. */
     public GatewayClient(URI url, String token, HttpClient httpClient, Duration timeout) {
         this.httpClient = httpClient;
         this.lookupUri = URI.create(url.toString().replaceFirst("/$", "") + "/v1/lookup");
         this.authorization = "Bearer " + token.strip();
         this.timeout = timeout;
+    }
+
+    /** Returns a client that trusts only the certificates in {@code authorityFile}, the cluster's {@code ca.crt}. */
+    public static HttpClient createHttpsClient(Path authorityFile) throws IOException {
+        try (InputStream input = Files.newInputStream(authorityFile)) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (Certificate authority : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                store.setCertificateEntry(Integer.toString(store.size()), authority);
+            }
+            if (store.size() == 0) {
+                throw new IOException("authorityFile=%s has no certificate".formatted(authorityFile));
+            }
+            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trustManagers.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trustManagers.getTrustManagers(), null);
+            return HttpClient.newBuilder().sslContext(context).build();
+        } catch (GeneralSecurityException exception) {
+            throw new IOException("authorityFile=%s is not a certificate file".formatted(authorityFile), exception);
+        }
     }
 
     /**

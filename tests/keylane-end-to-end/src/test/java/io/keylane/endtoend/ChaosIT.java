@@ -19,6 +19,7 @@ class ChaosIT {
                         "--seconds=60",
                         "--rate=1000",
                         "--max-fault-seconds=5",
+                        "--tls",
                         "--json",
                         "--dir",
                         directory,

@@ -6,10 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.keylane.admin.Polling;
 import io.keylane.coordinator.monitoring.DashboardAssets;
+import io.keylane.gatewayclient.GatewayClient;
 import io.keylane.launcher.local.LocalNode;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -55,7 +53,7 @@ class MonitoringIT extends AccountClusterFixture {
         startCluster(Long.MAX_VALUE);
         String token =
                 Files.readString(directory.resolve("security/monitor.token")).strip();
-        httpClient = createHttpClient(directory.resolve("security/ca.crt"));
+        httpClient = GatewayClient.createHttpsClient(directory.resolve("security/ca.crt"));
         checkEndpoints(token);
 
         assumeTrue(
@@ -193,14 +191,6 @@ class MonitoringIT extends AccountClusterFixture {
     private LocalNode findLeader() {
         return cluster.readManifest()
                 .findNode(cluster.createClient(null).getStatus().leader());
-    }
-
-    private static HttpClient createHttpClient(Path authorityFile) throws IOException {
-        var tls = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(authorityFile.toFile())
-                .build();
-        return HttpClient.newBuilder().sslContext(tls.context()).build();
     }
 
     private static URI createUri(LocalNode node, String path) {

@@ -21,9 +21,11 @@ import io.keylane.gatewayclient.LookupQuery;
 import io.keylane.launcher.process.DetachedProcess;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
+import io.keylane.node.security.ClusterCredentials;
 import io.keylane.protocol.CheckpointId;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class LookupSampler {
     private static final int CARDS_PER_LOOKUP = 10;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
 
     private final Workload workload;
     private final EventGenerator generator;
@@ -45,6 +48,7 @@ final class LookupSampler {
     private final SplittableRandom random;
     private final List<ProfileAnswer> answers = new ArrayList<>();
     private @Nullable KeyValues previousResult;
+    private @Nullable IOException lastFailure;
     private int failedLookupCount;
 
     LookupSampler(Workload workload, Violations violations) {
@@ -62,9 +66,13 @@ final class LookupSampler {
             throw new StartupException("The gateway did not start: " + gateway.readError());
         }
         JsonNode line = AdminJson.MAPPER.readTree(gateway.outputFile().toFile());
-        return new GatewayClient(
-                URI.create(line.path("url").asText()),
-                Files.readString(Path.of(line.path("token_file").asText())));
+        URI url = URI.create(line.path("url").asText());
+        Path tokenFile = Path.of(line.path("token_file").asText());
+        HttpClient httpClient = url.getScheme().equals("https")
+                ? GatewayClient.createHttpsClient(
+                        tokenFile.resolveSibling(ClusterCredentials.AUTHORITY_CERTIFICATE_FILE))
+                : HttpClient.newHttpClient();
+        return new GatewayClient(url, Files.readString(tokenFile), httpClient, LOOKUP_TIMEOUT);
     }
 
     /** Returns false if the state is unavailable, as it may be during a fault. Half of the lookups pass a checkpoint back. */
@@ -81,6 +89,7 @@ final class LookupSampler {
             results = client.lookUpKeys(minimum == null ? query : query.withMinCheckpoint(minimum));
         } catch (IOException failure) {
             failedLookupCount++;
+            lastFailure = failure;
             if (failure instanceof GatewayException refusal
                     && !refusal.getCode().equals("unavailable")) {
                 violations.addViolation(Promise.P5, String.valueOf(refusal.getMessage()));
@@ -120,6 +129,11 @@ final class LookupSampler {
 
     int getAnswerCount() {
         return answers.size();
+    }
+
+    @Nullable
+    IOException getLastFailure() {
+        return lastFailure;
     }
 
     int getFailedLookupCount() {

@@ -159,7 +159,8 @@ final class Recorder {
     /** Checks the stopped recording against the checkpoints. Returns the number of checked scores. */
     long checkHistory(List<FaultInjector.QuorumLoss> quorumLosses) throws ExecutionException, InterruptedException {
         if (gateway != null && !lookups.sampleCards(gateway)) {
-            violations.addViolation(Promise.P5, "the gateway of the healthy cluster answers no lookup");
+            violations.addViolation(
+                    Promise.P5, "the gateway of the healthy cluster answers no lookup: " + lookups.getLastFailure());
         }
         pollCheckpoints();
         lookups.checkAnswers(topics, ledger.getCompleted());

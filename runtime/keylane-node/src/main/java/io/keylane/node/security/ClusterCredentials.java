@@ -28,7 +28,7 @@ public final class ClusterCredentials {
     static final String CLUSTER_SECRET_FILE = "cluster.secret";
     static final String ADMIN_TOKEN_FILE = "admin.token";
     static final String MONITOR_TOKEN_FILE = "monitor.token";
-    static final String AUTHORITY_CERTIFICATE_FILE = "ca.crt";
+    public static final String AUTHORITY_CERTIFICATE_FILE = "ca.crt";
     static final String NODE_CERTIFICATE_FILE = "node.crt";
     static final String NODE_KEY_FILE = "node.key";
 
