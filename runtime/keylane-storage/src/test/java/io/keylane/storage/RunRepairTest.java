@@ -3,6 +3,7 @@ package io.keylane.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.message.EditMessage.JobDeletion;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.ScrubMessage.DigestRequest;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -103,6 +104,8 @@ final class RunRepairTest {
         cluster.restartNode("c");
 
         assertThat(finishRepair()).isLessThan(3 * missedBytes);
+        assertThat(List.of("a", "b")).allSatisfy(name -> assertThat(cluster.getCount(name, "digested.bytes"))
+                .isLessThan(1.5 * missedBytes));
     }
 
     @Test
@@ -110,11 +113,12 @@ final class RunRepairTest {
         loadState(60);
         cluster.runFor(1000);
         // A step reads 256 KiB, for which the rate allows 500 ms.
-        cluster.simulation.findRunningNode("a").setLoopDelay(loop -> loop.equals("storage-copy") ? 250_000_000 : 0);
+        cluster.simulation.findRunningNode("a").setLoopDelay(loop -> loop.equals("storage-digest") ? 250_000_000 : 0);
         SimulatedNode requester = cluster.simulation.startNode("requester");
         List<DigestResponse> responses = new ArrayList<>();
         requester.getTransport().setHandler((sender, message) -> responses.add((DigestResponse) message));
-        var request = new DigestRequest(1, 1, 0, job.state.completed.epoch(), 1, Long.MIN_VALUE, true);
+        var request = new DigestRequest(
+                1, 1, 0, job.state.completed.epoch(), 1, Long.MIN_VALUE, true, 0, DigestScope.ALL_RUNS);
 
         int elapsedMillis = 0;
         for (;

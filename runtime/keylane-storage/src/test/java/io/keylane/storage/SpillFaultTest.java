@@ -37,7 +37,15 @@ final class SpillFaultTest {
                 .getNetwork()
                 .addInterceptor((senderName, receiverName, message) ->
                         areDigestsPending && message instanceof DigestResponse response && !response.isRefused()
-                                ? new DigestResponse(response.batchId(), false, "", response.shard(), 0, false)
+                                ? new DigestResponse(
+                                        response.batchId(),
+                                        false,
+                                        "",
+                                        response.shard(),
+                                        0,
+                                        false,
+                                        response.round(),
+                                        response.runs())
                                 : message);
         job = new ModelJob(cluster, 1, SHARD_COUNT);
         job.keyCount = 2000;

@@ -33,7 +33,15 @@ final class SpillTest {
                 .getNetwork()
                 .addInterceptor((sender, receiver, message) ->
                         areDigestsPending && message instanceof DigestResponse response && !response.isRefused()
-                                ? new DigestResponse(response.batchId(), false, "", response.shard(), 0, false)
+                                ? new DigestResponse(
+                                        response.batchId(),
+                                        false,
+                                        "",
+                                        response.shard(),
+                                        0,
+                                        false,
+                                        response.round(),
+                                        response.runs())
                                 : message);
     }
 

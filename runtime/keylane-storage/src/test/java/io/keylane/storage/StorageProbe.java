@@ -13,6 +13,7 @@ import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedDigestResponse;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Client;
@@ -196,7 +197,14 @@ final class StorageProbe {
                     .sendMessage(
                             nodeName,
                             new PinnedDigestRequest(
-                                    jobId, ++nextId, JobProgress.NONE, pin, shard, Long.MIN_VALUE, fromKey));
+                                    jobId,
+                                    ++nextId,
+                                    JobProgress.NONE,
+                                    pin,
+                                    shard,
+                                    Long.MIN_VALUE,
+                                    fromKey,
+                                    DigestScope.ALL_RUNS));
             cluster.waitUntil(() -> digestPage != null);
             assertThat(digestPage.isAvailable()).isTrue();
             checksumSum += digestPage.checksumSum();

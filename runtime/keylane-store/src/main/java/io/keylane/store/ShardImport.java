@@ -1,5 +1,6 @@
 package io.keylane.store;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import java.util.List;
@@ -7,6 +8,9 @@ import java.util.List;
 /** The copy of another replica's snapshot. Any thread may use it, one at a time. Methods may block on the disk. */
 public interface ShardImport {
     long getShard();
+
+    /** Returns the checkpoint through which the import keeps the shard's own runs, which may be the initial one. */
+    CheckpointId getBaseCheckpoint();
 
     /** Returns whether no run is missing, or the import was discarded. */
     boolean isComplete();

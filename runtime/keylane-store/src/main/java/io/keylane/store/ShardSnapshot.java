@@ -1,6 +1,7 @@
 package io.keylane.store;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
@@ -23,6 +24,12 @@ public interface ShardSnapshot extends AutoCloseable {
      * @return the bytes that it has read, which is 0 once all are verified
      */
     long verifyChecksums(long maxBytes);
+
+    /**
+     * Returns the digest of about {@code maxBytes} of the entries from {@code fromKey} on, without those that are expired
+     * at {@code expiryLimit}. The first page starts at the empty key. A call that continues the previous one repeats no read.
+     */
+    PageDigest digestEntries(DigestScope scope, long expiryLimit, byte[] fromKey, int maxBytes);
 
     /** Returns the runs, oldest first. */
     List<RunSummary> listRuns();

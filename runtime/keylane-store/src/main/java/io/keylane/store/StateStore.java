@@ -120,7 +120,7 @@ public interface StateStore extends AutoCloseable {
 
     /**
      * Like {@link #openImport}, for an empty shard and {@code runs} of any job, hash seed and readable format version.
-     * The import is complete when the store has rewritten them.
+     * The store keeps them unchanged, unless one has an earlier format. It then rewrites them before the import is complete.
      */
     default ShardImport openRestore(long shard, ShardPosition position, List<RunSummary> runs) {
         return openImport(shard, position, runs);

@@ -36,7 +36,15 @@ class LongRepairScenarioTest extends Scenario {
                     && nowNanos - startNanosByBatch.computeIfAbsent(response.batchId(), batchId -> nowNanos)
                             < digestDuration.toNanos()) {
                 // The answer of a node that is still reading a large shard.
-                return new DigestResponse(response.batchId(), response.isRefused(), "", response.shard(), 0, false);
+                return new DigestResponse(
+                        response.batchId(),
+                        response.isRefused(),
+                        "",
+                        response.shard(),
+                        0,
+                        false,
+                        response.round(),
+                        response.runs());
             }
             return message;
         });

@@ -1,6 +1,7 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
@@ -121,7 +122,7 @@ public sealed interface RepairMessage extends Message {
     /**
      * Omits the shards of which the peer has no such snapshot.
      *
-     * @param isRestore whether the runs come from a savepoint, and so must be rewritten
+     * @param isRestore whether the runs come from a savepoint, and so from any job and cluster
      */
     record SnapshotResponse(
             int jobId, long requestId, JobProgress progress, List<SnapshotSummary> snapshots, boolean isRestore)
@@ -183,7 +184,7 @@ public sealed interface RepairMessage extends Message {
             @Nullable RunPage page)
             implements RepairMessage {}
 
-    /** A tool asks for the checksum of one page of the entries of {@code shard} that are live at {@code expiryLimit}. */
+    /** A tool asks for the checksum of one page of the entries of {@code shard} that are live at {@code expiryLimit}. A null {@code scope} covers all runs. */
     record PinnedDigestRequest(
             int jobId,
             long requestId,
@@ -191,7 +192,8 @@ public sealed interface RepairMessage extends Message {
             CheckpointId pin,
             int shard,
             long expiryLimit,
-            byte[] fromKey)
+            byte[] fromKey,
+            @Nullable DigestScope scope)
             implements RepairMessage {}
 
     /**

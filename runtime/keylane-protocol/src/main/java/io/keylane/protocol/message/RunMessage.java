@@ -40,8 +40,27 @@ public sealed interface RunMessage extends Message {
      * A run of a snapshot. With all older ones, it represents {@code end}. Copies of a run have the same {@code runId}.
      *
      * @param reclaimedExpiry the run's entries that are expired at this watermark count as deleted
+     * @param contentHash runs with the same one have the same entries and tombstones, whichever store wrote them
      */
-    record RunSummary(long runId, CheckpointId end, long byteCount, long reclaimedExpiry) {}
+    record RunSummary(long runId, CheckpointId end, long byteCount, long reclaimedExpiry, long contentHash) {
+        /** Describes a run that is known to equal only its copies. */
+        public RunSummary(long runId, CheckpointId end, long byteCount, long reclaimedExpiry) {
+            this(runId, end, byteCount, reclaimedExpiry, runId);
+        }
+    }
+
+    /**
+     * The runs that a digest of a snapshot skips. Two snapshots with equal digests have the same entries, provided that
+     * they had at {@code base}. Different digests prove a difference only for {@link #ALL_RUNS}.
+     *
+     * @param base the runs that end at or before it are skipped
+     * @param sharedHashes the content hashes of the other skipped runs
+     * @param readsSkippedRuns whether a lookup decides if a tombstone hides an entry of a skipped run, and not only
+     *     those filters that are in memory
+     */
+    record DigestScope(CheckpointId base, List<Long> sharedHashes, boolean readsSkippedRuns) {
+        public static final DigestScope ALL_RUNS = new DigestScope(CheckpointId.INITIAL, List.of(), true);
+    }
 
     /** Runs can be copied only between stores with equal formats. */
     record RunFormat(long hashSeed, int version) {}

@@ -1,5 +1,10 @@
 package io.keylane.protocol.message;
 
+import io.keylane.protocol.message.RunMessage.DigestScope;
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Messages with which one replica of a shard, the initiator, compares the contents of all three. */
 public sealed interface ScrubMessage extends Message {
     /**
@@ -11,18 +16,41 @@ public sealed interface ScrubMessage extends Message {
      * @param expiryLimit the digest omits the entries that are expired at it
      * @param isForCopy whether the sender is copying the shard; the digest then follows the repair rate, and ends no
      *     other batch
+     * @param round a request of a later round starts another digest of the same snapshot
+     * @param scope null to ask only for the snapshot's runs
      */
     record DigestRequest(
-            long batchId, int jobId, int shard, long epoch, int attempt, long expiryLimit, boolean isForCopy)
-            implements ScrubMessage {}
+            long batchId,
+            int jobId,
+            int shard,
+            long epoch,
+            int attempt,
+            long expiryLimit,
+            boolean isForCopy,
+            int round,
+            @Nullable DigestScope scope)
+            implements ScrubMessage {
+        public DigestRequest createNextRound(DigestScope nextScope) {
+            return new DigestRequest(
+                    batchId, jobId, shard, epoch, attempt, expiryLimit, isForCopy, round + 1, nextScope);
+        }
+    }
 
     /**
      * {@code digest} is empty while it is being computed, and if the request {@code isRefused}. It has cost {@code readBytes}.
      *
      * @param isUnverified whether the replica is a copy of one that no other replica has confirmed
+     * @param runs the snapshot's runs, once it is open, if the request of {@code round} has no scope
      */
     record DigestResponse(
-            long batchId, boolean isRefused, String digest, int shard, long readBytes, boolean isUnverified)
+            long batchId,
+            boolean isRefused,
+            String digest,
+            int shard,
+            long readBytes,
+            boolean isUnverified,
+            int round,
+            @Nullable List<RunSummary> runs)
             implements ScrubMessage {}
 
     /** The other two replicas agree on a digest that differs from the receiver's, so it replaces its replica. */

@@ -6,16 +6,18 @@ import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedDigestResponse;
 import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.runtime.Throttle;
-import io.keylane.storage.scrub.PageDigest;
+import io.keylane.store.PageDigest;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,7 @@ final class BackupServer {
                             digest.checksumSum(),
                             digest.nextKey());
                     long delayNanos = digestThrottle.getDelayNanos(context.getNanos());
+                    context.getMetrics().digestedBytes.increment((double) digest.byteCount());
                     digestThrottle.recordUsage(digest.byteCount(), context.getNanos());
                     context.schedule(delayNanos, () -> context.sendMessage(tool, response));
                 });
@@ -84,8 +87,8 @@ final class BackupServer {
     /** Runs on the copy loop. Returns nothing if the snapshot is damaged. */
     private Optional<PageDigest> computeDigest(ShardSnapshot snapshot, PinnedDigestRequest request) {
         try {
-            return Optional.of(PageDigest.computeDigest(
-                    snapshot,
+            return Optional.of(snapshot.digestEntries(
+                    Objects.requireNonNullElse(request.scope(), DigestScope.ALL_RUNS),
                     request.expiryLimit(),
                     request.fromKey(),
                     Math.min(

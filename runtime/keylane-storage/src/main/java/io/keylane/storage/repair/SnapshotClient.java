@@ -330,13 +330,14 @@ final class SnapshotClient {
             copy.startCopy(
                     selected,
                     response.isRestore(),
-                    shard -> new SourceVerification(
+                    (shard, knownCheckpoint) -> new SourceVerification(
                             context,
                             control,
                             shard,
                             peer,
                             name -> peers.isCurrent(shard, name),
                             job.isWithoutMajority(shard),
+                            knownCheckpoint,
                             random));
             logClient.continueChains();
         }

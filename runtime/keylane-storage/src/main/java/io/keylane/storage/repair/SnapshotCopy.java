@@ -1,5 +1,6 @@
 package io.keylane.storage.repair;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
 import io.keylane.protocol.message.RepairMessage.SnapshotSummary;
 import io.keylane.protocol.message.RunMessage.RunPage;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,7 +89,7 @@ final class SnapshotCopy {
     void startCopy(
             List<SnapshotSummary> snapshots,
             boolean isRestore,
-            Function<ShardReplica, SourceVerification> verificationFactory) {
+            BiFunction<ShardReplica, CheckpointId, SourceVerification> verificationFactory) {
         List<Long> damagedShards = new ArrayList<>();
         for (SnapshotSummary snapshot : snapshots) {
             ShardReplica shard = job.getShards().get(snapshot.shard());
@@ -97,16 +98,19 @@ final class SnapshotCopy {
             }
             job.beginImport(shard, snapshot.checkpoint());
             targets.add(new Target(shard, shard.getGeneration(), snapshot));
-            if (!isRestore) {
-                verifications.put(shard.getIndex(), verificationFactory.apply(shard));
-            }
         }
-        context.runTask(
-                context.getApplyLoop(), () -> openImports(damagedShards, isRestore), () -> writePages(List.of()));
+        context.computeResult(context.getApplyLoop(), () -> openImports(damagedShards, isRestore), knownCheckpoints -> {
+            if (!isRestore) {
+                knownCheckpoints.forEach(
+                        (shard, known) -> verifications.put(shard.getIndex(), verificationFactory.apply(shard, known)));
+            }
+            writePages(List.of());
+        });
     }
 
-    /** Runs on the apply loop, after the last segments of the old shards. */
-    private void openImports(List<Long> damagedShards, boolean isRestore) {
+    /** Runs on the apply loop, after the last segments of the old shards. Returns the ends of the verified runs that they keep. */
+    private Map<ShardReplica, CheckpointId> openImports(List<Long> damagedShards, boolean isRestore) {
+        Map<ShardReplica, CheckpointId> knownCheckpoints = new LinkedHashMap<>();
         if (!damagedShards.isEmpty()) {
             context.getStore().deleteShards(damagedShards);
         }
@@ -114,12 +118,17 @@ final class SnapshotCopy {
             long storeShard = target.shard.getStoreShard();
             ShardPosition position = new ShardPosition(target.snapshot.checkpoint(), target.snapshot.watermark());
             List<RunSummary> runs = target.snapshot.runs();
-            importsByShard.put(
-                    storeShard,
-                    isRestore
-                            ? context.getStore().openRestore(storeShard, position, runs)
-                            : context.getStore().openImport(storeShard, position, runs));
+            ShardImport shardImport = isRestore
+                    ? context.getStore().openRestore(storeShard, position, runs)
+                    : context.getStore().openImport(storeShard, position, runs);
+            importsByShard.put(storeShard, shardImport);
+            knownCheckpoints.put(
+                    target.shard,
+                    context.getStore().isUnverified(storeShard)
+                            ? CheckpointId.INITIAL
+                            : shardImport.getBaseCheckpoint());
         }
+        return knownCheckpoints;
     }
 
     /** A copy fails too when one of its shards has been deleted or marked as damaged. */

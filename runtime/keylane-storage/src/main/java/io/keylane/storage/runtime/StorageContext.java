@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The main loop owns all replica state and calls these methods, unless one says otherwise. Blocking work runs on the
  * log loop (log writes), the log read loop (reads and deletions of log files), the apply loop (changes to the store),
- * the copy loop (snapshots) and readers.
+ * the copy loop (snapshots), the digest loop (comparisons of replicas) and readers.
  */
 public final class StorageContext {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageContext.class);
@@ -41,6 +41,7 @@ public final class StorageContext {
     private final EventLoop logReadLoop;
     private final EventLoop applyLoop;
     private final EventLoop copyLoop;
+    private final EventLoop digestLoop;
     private final Set<ShardSnapshot> openSnapshots = Collections.synchronizedSet(new LinkedHashSet<>());
     private volatile @Nullable StateStore store;
     private volatile @Nullable StoreProvider storeProvider;
@@ -63,7 +64,8 @@ public final class StorageContext {
         this.logReadLoop = environment.createLoop("storage-read-log");
         this.applyLoop = environment.createLoop("storage-apply");
         this.copyLoop = environment.createLoop("storage-copy");
-        loops.addAll(List.of(logLoop, logReadLoop, applyLoop, copyLoop));
+        this.digestLoop = environment.createLoop("storage-digest");
+        loops.addAll(List.of(logLoop, logReadLoop, applyLoop, copyLoop, digestLoop));
     }
 
     public Environment getEnvironment() {
@@ -120,6 +122,10 @@ public final class StorageContext {
 
     public EventLoop getCopyLoop() {
         return copyLoop;
+    }
+
+    public EventLoop getDigestLoop() {
+        return digestLoop;
     }
 
     /** Returns a loop that ends with this context. */
@@ -199,7 +205,7 @@ public final class StorageContext {
         LOGGER.warn("The store found corrupt data: {}", exception.getMessage());
     }
 
-    /** Opens a snapshot, on the apply loop. Only the copy loop may scan it. */
+    /** Opens a snapshot, on the apply loop. Only the copy loop may scan it, or the digest loop until it closes it. */
     public ShardSnapshot openSnapshot(long storeShard) {
         ShardSnapshot snapshot = getStore().openSnapshot(storeShard);
         openSnapshots.add(snapshot);

@@ -15,6 +15,7 @@ public final class StorageMetrics {
     public final Counter stagedEntries;
     public final Counter stagedBytes;
     public final Counter repairedBytes;
+    public final Counter digestedBytes;
     public final Counter importedShards;
     public final Counter corruptions;
     public final Counter scrubbedBytes;
@@ -36,6 +37,7 @@ public final class StorageMetrics {
         stagedEntries = registry.counter("keylane.storage.staged.entries");
         stagedBytes = registry.counter("keylane.storage.staged.bytes");
         repairedBytes = registry.counter("keylane.storage.repaired.bytes");
+        digestedBytes = registry.counter("keylane.storage.digested.bytes");
         importedShards = registry.counter("keylane.storage.imported.shards");
         corruptions = registry.counter("keylane.storage.corruptions");
         scrubbedBytes = registry.counter("keylane.storage.scrub.bytes");

@@ -1,5 +1,7 @@
 package io.keylane.storage.scrub;
 
+import io.keylane.protocol.message.RunMessage.DigestScope;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.protocol.message.ScrubMessage.AgreementNotice;
 import io.keylane.protocol.message.ScrubMessage.DigestRequest;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
@@ -8,15 +10,17 @@ import io.keylane.storage.replica.EpochSnapshots;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.runtime.StorageMetrics;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The scrub and the copies of peers each have an instance, so that no repair waits for the scrub.
  *
- * <p>Thread ownership: the main loop. Steps run on the copy loop, one at a time.
+ * <p>Thread ownership: the main loop. Steps run on the digest loop, one at a time.
  */
 final class DigestServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(DigestServer.class);
@@ -59,6 +63,13 @@ final class DigestServer {
         @Nullable
         SnapshotDigest computation;
 
+        @Nullable
+        DigestScope scope;
+
+        @Nullable
+        List<RunSummary> runs;
+
+        int round;
         String digest = "";
         long readBytes;
         long lastRequestNanos;
@@ -70,6 +81,8 @@ final class DigestServer {
             this.expiryLimit = request.expiryLimit();
             this.isForCopy = request.isForCopy();
             this.isUnverified = context.getStore().isUnverified(shard.getStoreShard());
+            this.round = request.round();
+            this.scope = request.scope();
             this.job = job;
             this.shard = shard;
             this.generation = shard.getGeneration();
@@ -90,14 +103,47 @@ final class DigestServer {
                 close();
                 sendResult();
             } else {
-                computation = new SnapshotDigest(snapshot, expiryLimit, !isForCopy);
-                startStep();
+                startRound(snapshot);
             }
+        }
+
+        void handleRepetition(DigestRequest request) {
+            lastRequestNanos = context.getNanos();
+            if (request.round() > round) {
+                round = request.round();
+                scope = request.scope();
+                digest = "";
+                if (snapshot != null) {
+                    startRound(snapshot);
+                }
+            }
+        }
+
+        private void startRound(ShardSnapshot openSnapshot) {
+            if (scope != null) {
+                computation = new SnapshotDigest(openSnapshot, scope, expiryLimit, !isForCopy);
+                startStep();
+                return;
+            }
+            context.computeResult(context.getDigestLoop(), () -> tryRead(openSnapshot::listRuns), listing -> {
+                runs = listing.orElse(null);
+                if (runs == null) {
+                    replaceReplica();
+                }
+                sendResult();
+            });
         }
 
         DigestResponse createResponse() {
             return new DigestResponse(
-                    key.batchId, !isValid(), isValid() ? digest : "", key.shard, readBytes, isUnverified);
+                    key.batchId,
+                    !isValid(),
+                    isValid() ? digest : "",
+                    key.shard,
+                    readBytes,
+                    isUnverified,
+                    round,
+                    scope == null ? runs : null);
         }
 
         /** A copy does not wait for its next request. */
@@ -116,8 +162,10 @@ final class DigestServer {
         }
 
         void closeSnapshot() {
-            if (snapshot != null) {
-                context.closeSnapshot(snapshot);
+            ShardSnapshot openSnapshot = snapshot;
+            if (openSnapshot != null) {
+                // A step may still be reading it.
+                context.runTask(context.getDigestLoop(), () -> context.closeSnapshot(openSnapshot));
             }
             snapshot = null;
             computation = null;
@@ -160,13 +208,13 @@ final class DigestServer {
                     || !job.isServing(shard)
                     || !job.getLog().getFailure().isEmpty()
                     || (!request.isForCopy() && countOtherBatches(initiator) >= MAX_BATCH_COUNT)) {
-                return new DigestResponse(key.batchId, true, "", key.shard, 0, false);
+                return new DigestResponse(key.batchId, true, "", key.shard, 0, false, request.round(), null);
             }
             session = new Session(key, request, job, shard);
             sessions.put(key, session);
             job.getApplier().getEpochSnapshots().addRequest(session.snapshotRequest);
         }
-        session.lastRequestNanos = context.getNanos();
+        session.handleRepetition(request);
         return session.createResponse();
     }
 
@@ -225,36 +273,40 @@ final class DigestServer {
                 isStepPending = true;
                 stepDueNanos += Math.max(0, context.getNanos() - stepDueNanos - MAX_CREDIT_NANOS);
                 context.computeResult(
-                        context.getCopyLoop(),
-                        () -> runStep(computation),
-                        byteCount -> completeStep(session, computation.getDigest(), byteCount));
+                        context.getDigestLoop(),
+                        () -> tryRead(() -> computation.runStep(STEP_BYTES)),
+                        byteCount -> completeStep(session, computation, byteCount));
             }
         }
     }
 
-    /** Returns the bytes read, or nothing if the stored data is damaged. */
-    private OptionalLong runStep(SnapshotDigest computation) {
+    /** Returns nothing if the stored data is damaged. */
+    private <T> Optional<T> tryRead(Supplier<T> reader) {
         try {
-            return OptionalLong.of(computation.runStep(STEP_BYTES));
+            return Optional.of(reader.get());
         } catch (StoreException exception) {
             context.recordCorruption(exception);
-            return OptionalLong.empty();
+            return Optional.empty();
         }
     }
 
-    private void completeStep(Session session, String digest, OptionalLong byteCount) {
+    private void completeStep(Session session, SnapshotDigest computation, Optional<Long> byteCount) {
         if (byteCount.isEmpty()) {
             session.replaceReplica();
-        } else if (!digest.isEmpty()) {
-            session.digest = digest;
-            session.closeSnapshot();
+        } else if (computation.equals(session.computation)
+                && !computation.getDigest().isEmpty()) {
+            session.digest = computation.getDigest();
+            session.computation = null;
+            // No further round follows a digest of all runs.
+            if (DigestScope.ALL_RUNS.equals(session.scope)) {
+                session.closeSnapshot();
+            }
             session.sendResult();
         }
-        long readBytes = byteCount.orElse(0);
+        long readBytes = byteCount.orElse(0L);
         session.readBytes += readBytes;
-        if (!session.isForCopy) {
-            context.getMetrics().scrubbedBytes.increment((double) readBytes);
-        }
+        StorageMetrics metrics = context.getMetrics();
+        (session.isForCopy ? metrics.digestedBytes : metrics.scrubbedBytes).increment((double) readBytes);
         stepDueNanos += pacer.applyAsLong(readBytes);
         context.schedule(Math.max(0, stepDueNanos - context.getNanos()), () -> {
             isStepPending = false;

@@ -1,6 +1,8 @@
 package io.keylane.storage.scrub;
 
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
+import io.keylane.protocol.message.RunMessage.DigestScope;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.protocol.message.ScrubMessage.DigestRequest;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.storage.replica.JobControl;
@@ -13,10 +15,12 @@ import java.util.TreeMap;
 
 /** Collects the digests of one shard's replicas at one checkpoint. Thread ownership: the main loop. */
 final class ReplicaComparison {
-    private final DigestRequest request;
+
     private final Map<String, Long> lastResponseNanos = new TreeMap<>();
     private final Map<String, ReplicaDigest> digests = new TreeMap<>();
     private final Set<String> refusingNodes = new HashSet<>();
+    private final Map<String, List<RunSummary>> listings = new TreeMap<>();
+    private DigestRequest request;
     private long readBytes;
 
     ReplicaComparison(DigestRequest request, List<String> nodeNames, long nowNanos) {
@@ -24,6 +28,7 @@ final class ReplicaComparison {
         nodeNames.forEach(name -> lastResponseNanos.put(name, nowNanos));
     }
 
+    /** The scrub reads all runs. A copy first asks for their summaries. */
     static DigestRequest createRequest(JobControl control, long batchId, int shard, long epoch, boolean isForCopy) {
         StorageJobDirective directive = control.getLatestDirective();
         return new DigestRequest(
@@ -33,7 +38,9 @@ final class ReplicaComparison {
                 epoch,
                 directive.completed().attempt(),
                 directive.expiryLimit(),
-                isForCopy);
+                isForCopy,
+                0,
+                isForCopy ? null : DigestScope.ALL_RUNS);
     }
 
     DigestRequest getRequest() {
@@ -53,6 +60,20 @@ final class ReplicaComparison {
         return digests;
     }
 
+    List<List<RunSummary>> getListings() {
+        return List.copyOf(listings.values());
+    }
+
+    /** Returns whether the node has sent what the current round asks for. */
+    boolean hasAnswered(String nodeName) {
+        return request.scope() == null ? listings.containsKey(nodeName) : digests.containsKey(nodeName);
+    }
+
+    void startNextRound(DigestScope scope) {
+        request = request.createNextRound(scope);
+        digests.clear();
+    }
+
     void addResponse(String nodeName, DigestResponse response, long nowNanos) {
         if (response.batchId() != request.batchId()
                 || response.shard() != request.shard()
@@ -61,7 +82,9 @@ final class ReplicaComparison {
         }
         if (response.isRefused()) {
             refusingNodes.add(nodeName);
-        } else if (!response.digest().isEmpty()) {
+        } else if (response.runs() != null) {
+            listings.put(nodeName, response.runs());
+        } else if (response.round() == request.round() && !response.digest().isEmpty()) {
             digests.put(nodeName, new ReplicaDigest(response.digest(), response.isUnverified()));
             readBytes = Math.max(readBytes, response.readBytes());
         }

@@ -1,11 +1,9 @@
 package io.keylane.storage.scrub;
 
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.protocol.format.EntryCursor;
-import io.keylane.store.ScanRange;
+import io.keylane.protocol.message.RunMessage.DigestScope;
+import io.keylane.store.PageDigest;
+import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
-import java.util.zip.CRC32C;
 
 /**
  * Verifies the stored checksums of a snapshot, and then computes a digest of its logical contents, in bounded steps.
@@ -14,24 +12,18 @@ import java.util.zip.CRC32C;
  * <p>Thread ownership: one thread at a time.
  */
 final class SnapshotDigest {
-    private static final byte[] UNBOUNDED_KEY = new byte[0];
-
     private final ShardSnapshot snapshot;
+    private final DigestScope scope;
     private final long expiryLimit;
-    private final CRC32C checksum = new CRC32C();
-    private long entryCount;
-    private long entryBytes;
-    private byte[] fromKey = UNBOUNDED_KEY;
+    private long checksumSum;
+    private byte[] fromKey = new byte[0];
     private boolean isVerified;
     private boolean isComplete;
 
-    interface EntryVisitor {
-        void visitEntry(int offset, int length);
-    }
-
-    /** Without {@code verifiesChecksums}, only the checksums of what the scan reads are verified. */
-    SnapshotDigest(ShardSnapshot snapshot, long expiryLimit, boolean verifiesChecksums) {
+    /** Without {@code verifiesChecksums}, only the checksums of what the digest reads are verified. */
+    SnapshotDigest(ShardSnapshot snapshot, DigestScope scope, long expiryLimit, boolean verifiesChecksums) {
         this.isVerified = !verifiesChecksums;
+        this.scope = scope;
         this.expiryLimit = expiryLimit;
         this.snapshot = snapshot;
     }
@@ -45,45 +37,19 @@ final class SnapshotDigest {
             }
             isVerified = true;
         }
-        ByteWriter page = new ByteWriter();
-        isComplete = snapshot.scanEntries(new ScanRange(fromKey, UNBOUNDED_KEY, Integer.MAX_VALUE, maxBytes), page);
-        byte[] entries = page.toByteArray();
-        fromKey = visitLiveEntries(
-                entries, Math.max(snapshot.getPosition().watermark(), expiryLimit), (offset, length) -> {
-                    checksum.update(entries, offset, length);
-                    entryCount++;
-                    entryBytes += length;
-                });
-        return page.getSize();
+        PageDigest page = snapshot.digestEntries(scope, expiryLimit, fromKey, maxBytes);
+        checksumSum += page.checksumSum();
+        fromKey = page.nextKey();
+        isComplete = fromKey.length == 0;
+        return page.byteCount();
     }
 
     /** Returns the digest, or an empty string before the last step. */
     String getDigest() {
+        ShardPosition position = snapshot.getPosition();
         return isComplete
-                ? "checkpoint=%s watermark=%s entryCount=%s entryBytes=%s crc32c=%08x"
-                        .formatted(
-                                snapshot.getPosition().checkpoint(),
-                                snapshot.getPosition().watermark(),
-                                entryCount,
-                                entryBytes,
-                                checksum.getValue())
+                ? "checkpoint=%s watermark=%s checksumSum=%016x"
+                        .formatted(position.checkpoint(), position.watermark(), checksumSum)
                 : "";
-    }
-
-    /** Passes on the offset and length of each entry that is live at {@code watermark}, and returns the next page's key. */
-    static byte[] visitLiveEntries(byte[] entries, long watermark, EntryVisitor visitor) {
-        ByteReader reader = new ByteReader(entries);
-        EntryCursor entry = new EntryCursor();
-        while (reader.getRemainingBytes() > 0) {
-            int offset = reader.getPosition();
-            entry.readEntry(reader);
-            if (entry.isLive(watermark)) {
-                visitor.visitEntry(offset, reader.getPosition() - offset);
-            }
-        }
-        // The successor of the last key is that key with a zero byte appended.
-        byte[] nextKey = new byte[entry.getKeyLength() + 1];
-        System.arraycopy(entries, entry.getKeyOffset(), nextKey, 0, entry.getKeyLength());
-        return nextKey;
     }
 }

@@ -1,10 +1,13 @@
 package io.keylane.storage.scrub;
 
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
 import io.keylane.protocol.message.ScrubMessage.DivergenceNotice;
 import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.DigestScopes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +19,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares the replica from which this node copies a shard with the shard's other replicas. The comparison may use a later
  * epoch than the snapshot, because the segments in between replace the same entries in the copy.
+ *
+ * <p>The replicas first list their runs. Rounds with growing {@link DigestScopes} follow, until the digests are equal or
+ * cover all runs.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -48,13 +54,16 @@ public final class SourceVerification {
     private final Predicate<String> currencyCondition;
     private final RandomGenerator random;
     private final boolean isDisputed;
+    private final CheckpointId knownCheckpoint;
     private ReplicaComparison comparison;
+    private List<DigestScope> scopes = List.of();
     private int refusalCount;
     private long nextRequestNanos;
 
     /**
      * @param currencyCondition says whether a peer reports that it serves {@code shard}
      * @param isDisputed whether an earlier comparison had no majority, so that one replica is no source
+     * @param knownCheckpoint the copy keeps verified runs of its own through it
      */
     public SourceVerification(
             StorageContext context,
@@ -63,6 +72,7 @@ public final class SourceVerification {
             String sourceName,
             Predicate<String> currencyCondition,
             boolean isDisputed,
+            CheckpointId knownCheckpoint,
             RandomGenerator random) {
         this.context = context;
         this.control = control;
@@ -70,6 +80,7 @@ public final class SourceVerification {
         this.sourceName = sourceName;
         this.currencyCondition = currencyCondition;
         this.isDisputed = isDisputed;
+        this.knownCheckpoint = knownCheckpoint;
         this.random = random;
         this.comparison = createComparison();
         this.nextRequestNanos = context.getNanos();
@@ -96,6 +107,12 @@ public final class SourceVerification {
 
     /** Called periodically. */
     public void sendRequestsIfDue() {
+        if (needsNextRound()) {
+            int round = comparison.getRequest().round();
+            scopes = round == 0 ? DigestScopes.listScopes(knownCheckpoint, comparison.getListings()) : scopes;
+            comparison.startNextRound(scopes.get(round));
+            nextRequestNanos = context.getNanos();
+        }
         boolean isPending = getResult() == Result.PENDING;
         boolean isRefused = listAwaitedNodes().stream().anyMatch(comparison::hasRefused);
         boolean isEpochUnreachable = control.isStalled()
@@ -116,12 +133,39 @@ public final class SourceVerification {
 
     public void handleResponse(String peer, DigestResponse response) {
         comparison.addResponse(peer, response, context.getNanos());
+        if (needsNextRound()) {
+            sendRequestsIfDue();
+        }
     }
 
-    /** Returns the replicas that are in service and have not sent their digest. */
+    private boolean needsNextRound() {
+        if (isLastRound() || isSourceConfirmed() || !listAwaitedNodes().isEmpty()) {
+            return false;
+        } else if (comparison.getRequest().scope() == null) {
+            return comparison.getListings().size() >= 2;
+        }
+        return comparison.getDigests().values().stream()
+                        .map(ReplicaDigest::value)
+                        .distinct()
+                        .count()
+                >= 2;
+    }
+
+    private boolean isLastRound() {
+        return DigestScope.ALL_RUNS.equals(comparison.getRequest().scope());
+    }
+
+    private boolean isSourceConfirmed() {
+        ReplicaDigest source = comparison.getDigests().get(sourceName);
+        return source != null
+                && ReplicaDigest.isConfirmed(
+                        source.value(), comparison.getDigests().values());
+    }
+
+    /** Returns the replicas that are in service and have not answered in this round. */
     private List<String> listAwaitedNodes() {
         return comparison.getNodeNames().stream()
-                .filter(name -> !comparison.getDigests().containsKey(name)
+                .filter(name -> !comparison.hasAnswered(name)
                         && currencyCondition.test(name)
                         && !comparison.isSilent(name, context.getNanos(), getTimeoutNanos(context)))
                 .toList();
@@ -131,11 +175,14 @@ public final class SourceVerification {
         Map<String, ReplicaDigest> digests = comparison.getDigests();
         ReplicaDigest source = digests.get(sourceName);
         int awaitedCount = listAwaitedNodes().size();
-        if (source != null && ReplicaDigest.isConfirmed(source.value(), digests.values())) {
+        long answerCount = comparison.getNodeNames().stream()
+                .filter(comparison::hasAnswered)
+                .count();
+        if (isSourceConfirmed()) {
             return Result.VERIFIED;
-        } else if (digests.size() + awaitedCount < 2) {
+        } else if (answerCount + awaitedCount < 2) {
             return isDisputed ? Result.NO_MAJORITY : Result.UNVERIFIED;
-        } else if (awaitedCount > 0) {
+        } else if (awaitedCount > 0 || needsNextRound()) {
             return Result.PENDING;
         }
         Optional<String> majority = ReplicaDigest.findMajority(digests.values());
@@ -147,7 +194,7 @@ public final class SourceVerification {
 
     /** Ends the comparison. If it has found a replica that the others outvote, that one is repaired. */
     public void reportDivergence() {
-        List<String> divergentNodes = comparison.findDivergentNodes();
+        List<String> divergentNodes = isLastRound() ? comparison.findDivergentNodes() : List.of();
         if (!divergentNodes.isEmpty()) {
             LOGGER.error(
                     "The replicas of shard {} of job {} differ: {}",

@@ -344,9 +344,7 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public ShardImport openRestore(long shardId, ShardPosition position, List<RunSummary> runs) {
-        RunImport restore = importer.openImport(shardId, position, runs);
-        restore.setRewrite(new RunRewrite(context, compactor, shardId, position));
-        return restore;
+        return importer.openRestore(shardId, position, runs);
     }
 
     @Override

@@ -25,18 +25,19 @@ import java.util.Optional;
  * part:  distance from the previous part's address, length
  * </pre>
  *
- * Version 4 has no flags and no reclaimed expiry times, and version 3 no imports either.
+ * Version 5 differs only in the format of its runs. Version 4 has no flags and no reclaimed expiry times, and version 3 no imports either.
  */
 record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> imports) {
     private static final int MAGIC = 0x4b4c534d;
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
     private static final int MIN_FORMAT_VERSION = 3;
+    private static final int MIN_FLAGS_VERSION = 5;
     private static final int DIVERGENT_FLAG = 1;
     private static final int UNOPENED_RUN_FLAG = 2;
     private static final int UNVERIFIED_FLAG = 4;
 
     /** The last version that changed the formats of the data file. */
-    static final int RUN_FORMAT_VERSION = 4;
+    static final int RUN_FORMAT_VERSION = 5;
 
     record ShardEntry(
             long id,
@@ -103,7 +104,7 @@ record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> import
             runs.add(new RunEntry(
                     new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()),
                     new CheckpointId(reader.readVarInt(), reader.readVarLong()),
-                    version < FORMAT_VERSION ? Long.MIN_VALUE : reader.readLong()));
+                    version < MIN_FLAGS_VERSION ? Long.MIN_VALUE : reader.readLong()));
         }
         return runs;
     }
@@ -163,7 +164,7 @@ record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> import
             long id = reader.readVarLong();
             ShardPosition position =
                     new ShardPosition(new CheckpointId(reader.readInt(), reader.readVarLong()), reader.readLong());
-            int flags = version < FORMAT_VERSION ? 0 : reader.readByte();
+            int flags = version < MIN_FLAGS_VERSION ? 0 : reader.readByte();
             shards.add(new ShardEntry(
                     id,
                     position,

@@ -100,6 +100,13 @@ final class RunImport implements ShardImport {
         return shardId;
     }
 
+    @Override
+    public CheckpointId getBaseCheckpoint() {
+        return baseRuns.isEmpty()
+                ? CheckpointId.INITIAL
+                : baseRuns.get(baseRuns.size() - 1).end();
+    }
+
     /** Precedes all other calls, for an import without base runs. */
     void setRewrite(RunRewrite newRewrite) {
         synchronized (copies) {
@@ -122,7 +129,7 @@ final class RunImport implements ShardImport {
     @Override
     public boolean isComplete() {
         synchronized (copies) {
-            if (isClosed || rewrite == null) {
+            if (isClosed || rewrite == null || !needsRewrite()) {
                 return listMissingParts().isEmpty();
             }
             try (var unused = context.lock().acquire()) {
@@ -138,7 +145,7 @@ final class RunImport implements ShardImport {
                 return List.of();
             }
             List<RunQuery> queries = listMissingParts();
-            if (queries.isEmpty() && rewrite != null) {
+            if (rewrite != null && needsRewrite()) {
                 try (var unused = context.lock().acquire()) {
                     if (rewrite.hasFailed()) {
                         // The disk has damaged a copy, so all are copied again.
@@ -151,6 +158,15 @@ final class RunImport implements ShardImport {
             }
             return queries;
         }
+    }
+
+    /** Returns whether all runs of a restore are stored, and the filters of one have an unknown hash seed. */
+    private boolean needsRewrite() {
+        List<Run> runs = laterRuns.stream()
+                .map(run -> copies.findRun(run.runId()))
+                .filter(Objects::nonNull)
+                .toList();
+        return runs.size() == laterRuns.size() && !runs.stream().allMatch(Run::hasHashSeed);
     }
 
     /** The partial run comes first, because starting another one would discard it. */
@@ -200,7 +216,7 @@ final class RunImport implements ShardImport {
     /** Ends a complete import, and returns its references to all runs, newest first. The caller holds the lock. */
     Run[] takeRuns() {
         isClosed = true;
-        if (rewrite == null) {
+        if (rewrite == null || !needsRewrite()) {
             return listRuns();
         }
         committer.recordChange(copies.retainRuns(Set.of()));

@@ -11,6 +11,7 @@ import io.keylane.store.run.RunStatistics;
 import io.keylane.store.run.RunWriter;
 import io.micrometer.core.instrument.Counter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class RunMerger {
     /** All runs of the shard that are older than the sources. Only their filters are used. */
     private final Run[] olderRuns;
 
+    private final boolean hasForeignSamples;
     private final long startWatermark;
     private final long endWatermark;
 
@@ -54,6 +56,7 @@ final class RunMerger {
         this.context = context;
         this.shard = shard;
         this.olderRuns = olderRuns;
+        hasForeignSamples = Arrays.stream(olderRuns).anyMatch(Run::hasForeignFilters);
         this.startWatermark = startWatermark;
         this.endWatermark = endWatermark;
 
@@ -65,6 +68,7 @@ final class RunMerger {
                 context.indexes(),
                 context.runs().planLayout(inputBytes),
                 context.runtime().drawRandomInt(),
+                context.hasher().seed(),
                 scratch.buffer,
                 scratch.hashes);
     }
@@ -171,8 +175,8 @@ final class RunMerger {
         if (entry.isPresent()) {
             int entryBytes = writer.addEntry(entry, hash, expiry);
             workBytes += entryBytes;
-            if (KeySample.getWeight(hash, entry.getCellLength(), 0) != 0) {
-                writer.addOverwrittenBytes((long) findSampleWeight(hash, entry.getCellLength()) * entryBytes);
+            if (hasForeignSamples || KeySample.getWeight(hash, entry.getCellLength(), 0) != 0) {
+                writer.addOverwrittenBytes((long) findSampleWeight(entry, hash) * entryBytes);
             }
             return;
         }
@@ -189,9 +193,9 @@ final class RunMerger {
         }
     }
 
-    private int findSampleWeight(long hash, int cellLength) {
+    private int findSampleWeight(SortedCursor entry, long hash) {
         for (Run run : olderRuns) {
-            int weight = run.getSampleWeight(hash, cellLength);
+            int weight = run.getSampleWeight(entry, hash);
             if (weight != 0) {
                 return weight;
             }

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.key.KeyHasher;
 import io.keylane.store.run.FilterCache;
 import io.keylane.store.run.IndexCache;
 import io.keylane.store.run.Run;
@@ -22,6 +23,7 @@ final class RunRegistry {
     private static final int INDEX_SWEEP_ROUND_COUNT = 8;
 
     private final MemoryBudget budget;
+    private final KeyHasher hasher;
     private final IndexCache indexes;
     private final FilterCache filters;
     private final ReadEpochs readEpochs;
@@ -31,7 +33,8 @@ final class RunRegistry {
     private final Set<Run> allocatedRuns = ConcurrentHashMap.newKeySet();
     private volatile long interleavedFilterBytes;
 
-    RunRegistry(MemoryBudget budget, IndexCache indexes, ReadEpochs readEpochs) {
+    RunRegistry(MemoryBudget budget, KeyHasher hasher, IndexCache indexes, ReadEpochs readEpochs) {
+        this.hasher = hasher;
         this.budget = budget;
         this.indexes = indexes;
         this.readEpochs = readEpochs;
@@ -44,6 +47,7 @@ final class RunRegistry {
     }
 
     void registerRun(Run run) {
+        run.setStoreHasher(hasher);
         allocatedRuns.add(run);
         filters.addRun(run);
         addToTotals(run, 1);

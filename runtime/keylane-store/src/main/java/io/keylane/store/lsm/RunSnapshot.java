@@ -3,9 +3,11 @@ package io.keylane.store.lsm;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.Availability;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.store.PageDigest;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
@@ -14,6 +16,7 @@ import io.keylane.store.run.RunParts;
 import io.keylane.store.run.RunVerifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,9 @@ final class RunSnapshot implements ShardSnapshot {
 
     private final Map<Run, Long> reclaimedExpiries = new HashMap<>();
 
+    /** The digest whose last page has not been read. Only the thread that uses the snapshot accesses it. */
+    private @Nullable RunDigest unfinishedDigest;
+
     RunSnapshot(StoreContext context, Shard shard) {
         this.context = context;
         this.shard = shard;
@@ -57,7 +63,8 @@ final class RunSnapshot implements ShardSnapshot {
                                 RunParts.getRunId(run),
                                 run.getEndCheckpoint(),
                                 run.getStatistics().dataBytes(),
-                                run.getReclaimedExpiry()));
+                                run.getReclaimedExpiry(),
+                                run.getContentHash()));
             }
         }
     }
@@ -71,6 +78,23 @@ final class RunSnapshot implements ShardSnapshot {
     public boolean scanEntries(ScanRange range, ByteWriter entries) {
         return readRuns(captured -> RangeScanner.scanRuns(
                 captured, run -> Objects.requireNonNull(reclaimedExpiries.get(run)), range, entries));
+    }
+
+    @Override
+    public PageDigest digestEntries(DigestScope scope, long expiryLimit, byte[] fromKey, int maxBytes) {
+        long limit = Math.max(position.watermark(), expiryLimit);
+        return readRuns(captured -> {
+            RunDigest digest = unfinishedDigest;
+            unfinishedDigest = null;
+            if (digest == null || !digest.isContinuedBy(scope, limit, fromKey)) {
+                List<Run> oldestFirst = new ArrayList<>(List.of(captured));
+                Collections.reverse(oldestFirst);
+                digest = new RunDigest(context.hasher(), oldestFirst, summaries, scope, limit, fromKey);
+            }
+            PageDigest page = digest.digestPage(maxBytes);
+            unfinishedDigest = page.nextKey().length == 0 ? null : digest;
+            return page;
+        });
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.keylane.store.lsm;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.store.ShardImport;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.run.Run;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +45,25 @@ final class ShardImporter {
                 return newImport;
             }
         }
+    }
+
+    /**
+     * The runs' own checkpoints belong to another job. Each older run gets one that precedes this job's, and is the same
+     * on all replicas, so that those can share merges and repair each other by spans.
+     */
+    RunImport openRestore(long shardId, ShardPosition position, List<RunSummary> runs) {
+        List<RunSummary> restoredRuns = new ArrayList<>();
+        for (RunSummary run : runs) {
+            CheckpointId end = new CheckpointId(CheckpointId.INITIAL.attempt(), restoredRuns.size() + 1L);
+            if (restoredRuns.size() == runs.size() - 1 || end.isAfter(position.checkpoint())) {
+                end = position.checkpoint();
+            }
+            restoredRuns.add(
+                    new RunSummary(run.runId(), end, run.byteCount(), run.reclaimedExpiry(), run.contentHash()));
+        }
+        RunImport restore = openImport(shardId, position, restoredRuns);
+        restore.setRewrite(new RunRewrite(context, compactor, shardId, position));
+        return restore;
     }
 
     void discardImports(List<Long> shardIds) {

@@ -46,7 +46,7 @@ record StoreContext(
         IndexCache indexes = new IndexCache(file, budget.getMaxIndexBytes());
         ReadEpochs readEpochs = new ReadEpochs();
         PagePool pages = new PagePool(budget.offHeapBytes(), budget.getPageBytes(), readEpochs::runAfterCurrentReads);
-        RunRegistry runs = new RunRegistry(budget, indexes, readEpochs);
+        RunRegistry runs = new RunRegistry(budget, hasher, indexes, readEpochs);
         return new StoreContext(
                 disk,
                 file,

@@ -46,7 +46,7 @@ public final class PartVerifier {
         byte[] index = Keys.EMPTY;
         if (nextPartIndex <= tables.length) {
             checkLength(part, tables[nextPartIndex - 1].byteCount);
-            index = tables[nextPartIndex - 1].verifyContents(part);
+            index = tables[nextPartIndex - 1].verifyContents(part, directory.findTableHash(nextPartIndex - 1));
         } else {
             int number = largeSectionNumbers[nextPartIndex - 1 - tables.length];
             checkLength(part, directory.sections().get(number).getDiskBytes());

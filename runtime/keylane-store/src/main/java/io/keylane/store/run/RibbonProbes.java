@@ -14,6 +14,7 @@ final class RibbonProbes {
 
     private final int[] keyNumbers = new int[MAX_PROBE_COUNT];
     private final int[] ages = new int[MAX_PROBE_COUNT];
+    private final long[] hashes = new long[MAX_PROBE_COUNT];
     private final int[] wordCounts = new int[MAX_PROBE_COUNT];
     private final int[] offsets = new int[MAX_PROBE_COUNT];
     private final int[] openProbes = new int[MAX_PROBE_COUNT];
@@ -27,18 +28,20 @@ final class RibbonProbes {
                 int age = Long.numberOfTrailingZeros(mask);
                 keyNumbers[sections.size()] = key;
                 ages[sections.size()] = age;
-                sections.add(
-                        groups[key].slices[age].findSection(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]));
+                RunSlice slice = groups[key].slices[age];
+                hashes[sections.size()] = slice.run.getFilterHash(
+                        keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.hashes[key]);
+                sections.add(slice.findSection(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]));
             }
             if (sections.size() > MAX_PROBE_COUNT - Long.SIZE || key == keys.keyCount - 1) {
-                sum += querySections(sections, keys.hashes, exclusions);
+                sum += querySections(sections, exclusions);
                 sections.clear();
             }
         }
         return sum;
     }
 
-    private long querySections(List<Section> sections, long[] hashes, long[] exclusions) {
+    private long querySections(List<Section> sections, long[] exclusions) {
         PagedBytes[] planes = new PagedBytes[sections.size()];
         int openCount = 0;
         for (int probe = 0; probe < planes.length; probe++) {
@@ -46,12 +49,12 @@ final class RibbonProbes {
             if (residentPlanes != null) {
                 planes[probe] = residentPlanes;
                 wordCounts[probe] = sections.get(probe).wholeWordCount;
-                offsets[probe] = RibbonFilter.getFirstOffset(hashes[keyNumbers[probe]], wordCounts[probe]);
+                offsets[probe] = RibbonFilter.getFirstOffset(hashes[probe], wordCounts[probe]);
                 openProbes[openCount++] = probe;
             }
         }
         long sum = 0;
-        for (; openCount > 0; openCount = testNextPlanes(planes, openCount, hashes, exclusions)) {
+        for (; openCount > 0; openCount = testNextPlanes(planes, openCount, exclusions)) {
             for (int index = 0; index < openCount; index++) {
                 sum += planes[openProbes[index]].getLong(offsets[openProbes[index]]);
             }
@@ -60,12 +63,11 @@ final class RibbonProbes {
     }
 
     /** Returns the number of probes that stay open. */
-    private int testNextPlanes(PagedBytes[] planes, int openCount, long[] hashes, long[] exclusions) {
+    private int testNextPlanes(PagedBytes[] planes, int openCount, long[] exclusions) {
         int remainingCount = 0;
         for (int index = 0; index < openCount; index++) {
             int probe = openProbes[index];
-            int exclusion = RibbonFilter.testExclusion(
-                    planes[probe], offsets[probe], wordCounts[probe], hashes[keyNumbers[probe]]);
+            int exclusion = RibbonFilter.testExclusion(planes[probe], offsets[probe], wordCounts[probe], hashes[probe]);
             exclusions[keyNumbers[probe]] |= (long) exclusion << ages[probe];
             offsets[probe] += wordCounts[probe] * Long.BYTES;
             openProbes[remainingCount] = probe;

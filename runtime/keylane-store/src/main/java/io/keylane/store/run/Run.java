@@ -7,7 +7,9 @@ import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.Extent;
+import io.keylane.store.key.KeyHasher;
 import io.keylane.store.key.SortedCursor;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +47,10 @@ public final class Run {
     /** The lock of the store guards this. */
     private boolean isRelocated;
 
+    /** The hasher of the filters, unless it is the store's, as after a restore. It is set before any lookup. */
+    private @Nullable KeyHasher foreignHasher;
+
+    private final long contentHash;
     private final long endAddress;
 
     final RunDirectory directory;
@@ -81,6 +87,9 @@ public final class Run {
                 .mapToLong(extent -> extent.address + extent.byteCount)
                 .max()
                 .orElseThrow();
+        contentHash = Arrays.stream(directory.tableHashes())
+                .reduce((hash, tableHash) -> HashCommon.murmurHash3(hash) + tableHash)
+                .orElse(RunParts.getRunId(reference, directory.statistics()));
     }
 
     /** Writes the directory of a new run, whose sections have {@code filters} in memory. {@code buffer} is empty. */
@@ -171,6 +180,31 @@ public final class Run {
         return directory.statistics();
     }
 
+    /** Returns a hash of the entries and tombstones. For a run of an earlier format, only its copies have the same. */
+    public long getContentHash() {
+        return contentHash;
+    }
+
+    /** Returns false for an earlier format, whose filters only the stores with the writer's hash seed can use. */
+    public boolean hasHashSeed() {
+        return directory.hashSeed().isPresent();
+    }
+
+    /** Declares the hasher from which the callers' key hashes come. */
+    public void setStoreHasher(KeyHasher hasher) {
+        long seed = directory.hashSeed().orElse(hasher.seed());
+        foreignHasher = seed == hasher.seed() ? null : new KeyHasher(seed);
+    }
+
+    public boolean hasForeignFilters() {
+        return foreignHasher != null;
+    }
+
+    /** Returns the hash for this run's filters of a key that has {@code storeHash} in the store. */
+    long getFilterHash(byte[] key, int offset, int length, long storeHash) {
+        return foreignHasher == null ? storeHash : foreignHasher.hashKey(key, offset, length);
+    }
+
     /** Returns true also if the key's filter is not in memory. The caller is in a read epoch. */
     public boolean mayContainKey(byte[] key, int offset, int length, long hash) {
         RunSlice slice = slicesByClass[Section.getKeyClass(key, offset, length)];
@@ -178,8 +212,9 @@ public final class Run {
     }
 
     /** Returns the number of this run's keys that a key stands for, which is 0 unless its {@link KeySample} has it. */
-    public int getSampleWeight(long hash, int cellLength) {
-        int weight = KeySample.getWeight(hash, cellLength, directory.sampleShift());
+    public int getSampleWeight(SortedCursor entry, long storeHash) {
+        long hash = getFilterHash(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength(), storeHash);
+        int weight = KeySample.getWeight(hash, entry.getCellLength(), directory.sampleShift());
         return weight != 0 && BloomFilter.mayContainHash(directory.sampleFilter(), KeySample.rehash(hash)) ? weight : 0;
     }
 

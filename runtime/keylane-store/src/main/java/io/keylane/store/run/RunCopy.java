@@ -124,14 +124,7 @@ public final class RunCopy {
 
     /** Requires a complete copy. */
     public Run finishRun() {
-        RunDirectory directory = new RunDirectory(
-                tables.toArray(new Table[0]),
-                source.tableIndex(),
-                List.copyOf(sections),
-                source.sectionIndex(),
-                source.sampleFilter(),
-                source.sampleShift(),
-                source.statistics());
+        RunDirectory directory = source.withExtents(tables.toArray(new Table[0]), List.copyOf(sections));
         buffer.truncate(0);
         return Run.createRun(file, indexes, directory, salt, smallFilters, filters, buffer);
     }

@@ -32,6 +32,7 @@ public final class RunCursor extends SortedCursor {
     private int readAheadBytes;
     private boolean readsWholeTables;
     private boolean isValueDeferred;
+    private long blockBytes;
 
     private RunCursor(Run run, byte[] fromKey) {
         this.run = run;
@@ -76,7 +77,7 @@ public final class RunCursor extends SortedCursor {
     }
 
     /** Returns a cursor over all entries, which has read nothing yet. It caches only the indexes of tables with large values. */
-    static RunCursor openCursor(Run run) {
+    public static RunCursor openCursor(Run run) {
         RunCursor cursor = new RunCursor(run, Keys.EMPTY);
         cursor.tableNumber = -1;
         cursor.readsWholeTables = true;
@@ -85,6 +86,36 @@ public final class RunCursor extends SortedCursor {
 
     public Run getRun() {
         return run;
+    }
+
+    /** Returns the stored size of the blocks that the cursor has entered. */
+    public long getBlockBytes() {
+        return blockBytes;
+    }
+
+    /**
+     * Moves to the entry of {@code key} without reading the blocks before it, and returns whether there is one. The
+     * keys of consecutive calls ascend, and no other method has moved the cursor.
+     */
+    public boolean seekKey(byte[] key) {
+        int table = SparseIndex.findPart(run.tableIndex, key, 0, key.length);
+        if (table != tableNumber) {
+            tableNumber = table;
+            readsWholeTables = false;
+            openTable(run.tables[table]);
+        }
+        int block = SparseIndex.findPart(index, key, 0, key.length);
+        if (block >= nextBlock) {
+            nextBlock = block;
+            readAheadBytes = 0;
+            openNextBlock();
+            readEntry();
+        }
+        int order = compareKeyTo(key, 0, key.length);
+        while (order < 0 && readEntry()) {
+            order = compareKeyTo(key, 0, key.length);
+        }
+        return order == 0;
     }
 
     private void seekInIndex(byte[] blockIndex, byte[] fromKey) {
@@ -108,14 +139,7 @@ public final class RunCursor extends SortedCursor {
 
     @Override
     public boolean advance() {
-        while (blocks.readEntry() || (openNextBlock() && blocks.readEntry())) {
-            keyLength = blocks.sharedLength + blocks.suffixLength;
-            if (keyLength > keyArray.length) {
-                keyArray = Arrays.copyOf(keyArray, 2 * keyLength);
-            }
-            System.arraycopy(cellArray, blocks.suffixOffset, keyArray, blocks.sharedLength, blocks.suffixLength);
-            cellOffset = blocks.suffixOffset + blocks.suffixLength;
-            cellLength = blocks.cellLength;
+        while (readEntry() || (openNextBlock() && readEntry())) {
             if (lowerBound == null) {
                 return true;
             }
@@ -125,6 +149,21 @@ public final class RunCursor extends SortedCursor {
             }
         }
         return false;
+    }
+
+    /** Moves to the next entry of the open block, and returns whether there is one. */
+    private boolean readEntry() {
+        if (!blocks.readEntry()) {
+            return false;
+        }
+        keyLength = blocks.sharedLength + blocks.suffixLength;
+        if (keyLength > keyArray.length) {
+            keyArray = Arrays.copyOf(keyArray, 2 * keyLength);
+        }
+        System.arraycopy(cellArray, blocks.suffixOffset, keyArray, blocks.sharedLength, blocks.suffixLength);
+        cellOffset = blocks.suffixOffset + blocks.suffixLength;
+        cellLength = blocks.cellLength;
+        return true;
     }
 
     @Override
@@ -180,6 +219,7 @@ public final class RunCursor extends SortedCursor {
             blocks.openBlock(table, start, end, start - bufferStart);
         }
         nextBlock++;
+        blockBytes += end - start;
         cellArray = blocks.buffer;
         return true;
     }

@@ -2,14 +2,18 @@ package io.keylane.store.run;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
  * The part of a run that is always in memory. On disk it has a checksum, and the small filters follow it.
- * It starts with a zero byte. In format version 3, it started with the table count, and lacked some fields.
+ * It starts with two zero bytes. Format version 4 has one, and lacks the last two fields; version 3 has none, and lacks more.
  *
  * @param sampleFilter the filter of the {@link KeySample}, which is halved {@code sampleShift} times
+ * @param tableHashes the content hash of each table; empty for earlier formats
+ * @param hashSeed that of the filters; for earlier formats, it is that of the store that wrote the run
  */
 record RunDirectory(
         Table[] tables,
@@ -18,13 +22,36 @@ record RunDirectory(
         byte[] sectionIndex,
         long[] sampleFilter,
         int sampleShift,
-        RunStatistics statistics) {
+        RunStatistics statistics,
+        long[] tableHashes,
+        OptionalLong hashSeed) {
+    OptionalLong findTableHash(int tableNumber) {
+        return tableHashes.length == 0 ? OptionalLong.empty() : OptionalLong.of(tableHashes[tableNumber]);
+    }
+
+    /** Returns the directory of a copy at other addresses. */
+    RunDirectory withExtents(Table[] newTables, List<Section.Layout> newSections) {
+        return new RunDirectory(
+                newTables,
+                tableIndex,
+                newSections,
+                sectionIndex,
+                sampleFilter,
+                sampleShift,
+                statistics,
+                tableHashes,
+                hashSeed);
+    }
+
     boolean isCompact() {
         return sections.get(0).planeCount() > 0;
     }
 
     void writeTo(ByteWriter writer) {
         writer.writeByte(0);
+        if (hashSeed.isPresent()) {
+            writer.writeByte(0);
+        }
         writer.writeVarLong(tables.length);
         for (Table table : tables) {
             writer.writeVarLong(table.address);
@@ -39,12 +66,19 @@ record RunDirectory(
         BloomFilter.writeFilter(writer, sampleFilter);
         writer.writeVarLong(sampleShift);
         statistics.writeTo(writer);
+        Arrays.stream(tableHashes).forEach(writer::writeLong);
+        hashSeed.ifPresent(writer::writeLong);
     }
 
     static RunDirectory readFrom(ByteReader reader, int runSalt) {
-        int firstNumber = reader.readVarInt();
-        boolean isVersion3 = firstNumber > 0;
-        Table[] tables = IntStream.range(0, isVersion3 ? firstNumber : reader.readVarInt())
+        int version = 3;
+        int tableCount = reader.readVarInt();
+        for (; tableCount == 0; version++) {
+            tableCount = reader.readVarInt();
+        }
+        boolean isVersion3 = version == 3;
+        boolean hasHashes = version >= 5;
+        Table[] tables = IntStream.range(0, tableCount)
                 .mapToObj(index -> new Table(
                         reader.readVarLong(),
                         reader.readVarInt(),
@@ -66,7 +100,11 @@ record RunDirectory(
                 sectionIndex,
                 sampleFilter,
                 isVersion3 ? 0 : reader.readVarInt(),
-                RunStatistics.readFrom(reader, isVersion3));
+                RunStatistics.readFrom(reader, isVersion3),
+                IntStream.range(0, hasHashes ? tableCount : 0)
+                        .mapToLong(index -> reader.readLong())
+                        .toArray(),
+                hasHashes ? OptionalLong.of(reader.readLong()) : OptionalLong.empty());
     }
 
     /** Returns the length of the extent that holds the directory and the small filters. */

@@ -18,7 +18,7 @@ public final class RunGroup extends InterleavedFilters {
 
     static final RunGroup EMPTY = new RunGroup(new Run[0], 0);
 
-    /** A compact run, or one with several sections of the class, has {@link BloomFilter#MATCH_ALL}. */
+    /** A compact run, or one with foreign filters or several sections of the class, has {@link BloomFilter#MATCH_ALL}. */
     final long[][] filters;
 
     /** The table of a run that is not compact, if only one has keys of the class. */
@@ -44,7 +44,9 @@ public final class RunGroup extends InterleavedFilters {
             List<Section> sections = slice.getSections();
             slices[age] = slice;
             mask |= slice.isCompact && age < Long.SIZE ? 1L << age : 0;
-            filters[age] = sections.size() == 1 ? sections.get(0).getFilter() : BloomFilter.MATCH_ALL;
+            filters[age] = sections.size() == 1 && !runs[age].hasForeignFilters()
+                    ? sections.get(0).getFilter()
+                    : BloomFilter.MATCH_ALL;
             onlyTables[age] =
                     slice.firstTable == slice.lastTable && !slice.isCompact ? runs[age].tables[slice.firstTable] : null;
         }

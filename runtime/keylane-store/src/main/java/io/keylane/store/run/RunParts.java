@@ -14,9 +14,12 @@ public final class RunParts {
 
     /** Returns a number that all copies of {@code run} share: its salt, and a hash of its size. */
     public static long getRunId(Run run) {
-        RunStatistics statistics = run.getStatistics();
+        return getRunId(run.getReference(), run.getStatistics());
+    }
+
+    static long getRunId(RunReference reference, RunStatistics statistics) {
         long sizeHash = HashCommon.mix(HashCommon.mix(statistics.dataBytes()) + statistics.entryCount());
-        return (long) run.getReference().salt() << Integer.SIZE | sizeHash >>> Integer.SIZE;
+        return (long) reference.salt() << Integer.SIZE | sizeHash >>> Integer.SIZE;
     }
 
     public static int getSalt(long runId) {

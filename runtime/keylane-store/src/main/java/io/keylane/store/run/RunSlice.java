@@ -58,7 +58,7 @@ public final class RunSlice {
 
     /** Returns true also if the key's filter is not in memory. */
     boolean mayContainKey(byte[] key, int offset, int length, long hash) {
-        return findSection(key, offset, length).mayContainHash(hash);
+        return findSection(key, offset, length).mayContainHash(run.getFilterHash(key, offset, length, hash));
     }
 
     Section findSection(byte[] key, int offset, int length) {

@@ -32,7 +32,9 @@ public final class RunVerifier {
         }
         if (partIndex <= run.tables.length) {
             Table table = run.tables[partIndex - 1];
-            table.verifyContents(run.file.readFromDevice(table.address, table.byteCount));
+            table.verifyContents(
+                    run.file.readFromDevice(table.address, table.byteCount),
+                    run.directory.findTableHash(partIndex - 1));
             return table.byteCount;
         }
         Section section = run.sections[partIndex - 1 - run.tables.length];

@@ -20,8 +20,10 @@ public final class RunWriter {
     private final RunLayout layout;
     private final ByteWriter buffer;
     private final int salt;
+    private final long hashSeed;
     private final SectionWriter sections;
     private final List<Table> tables = new ArrayList<>();
+    private final LongArrayList tableHashes = new LongArrayList();
     private final SparseIndex.Builder tableIndex = new SparseIndex.Builder();
     private final SparseIndex.Builder blockIndex = new SparseIndex.Builder();
     private final RunStatistics.Builder statistics = new RunStatistics.Builder();
@@ -29,6 +31,7 @@ public final class RunWriter {
     private byte[] previousKey = new byte[64];
     private int previousKeyLength;
     private int blockStart;
+    private long tableHash;
 
     /** {@code buffer} and {@code hashBuffer} are scratch space that the caller may reuse for its next run. */
     public RunWriter(
@@ -36,12 +39,14 @@ public final class RunWriter {
             IndexCache indexes,
             RunLayout layout,
             int salt,
+            long hashSeed,
             ByteWriter buffer,
             LongArrayList hashBuffer) {
         this.file = file;
         this.indexes = indexes;
         this.layout = layout;
         this.salt = salt;
+        this.hashSeed = hashSeed;
         this.buffer = buffer;
         sections = new SectionWriter(file, salt, layout, hashBuffer);
         buffer.truncate(0);
@@ -120,6 +125,7 @@ public final class RunWriter {
     }
 
     private void finishBlock() {
+        tableHash = Table.hashBlock(tableHash, buffer.getArray(), blockStart, buffer.getSize());
         Checksums.appendChecksum(buffer, blockStart, Table.computeSalt(salt, tables.size()) + blockStart);
     }
 
@@ -134,6 +140,8 @@ public final class RunWriter {
                 indexBytes,
                 Table.computeSalt(salt, tables.size()));
         tables.add(table);
+        tableHashes.add(tableHash);
+        tableHash = 0;
         buffer.writeBytes(index);
         Checksums.appendChecksum(buffer, dataBytes, table.getSalt(dataBytes));
         file.writePages(table.address, buffer);
@@ -150,7 +158,11 @@ public final class RunWriter {
         }
         finishTable();
         RunDirectory directory = sections.createDirectory(
-                tables.toArray(new Table[0]), tableIndex.buildIndex(0), statistics.build(startWatermark, endWatermark));
+                tables.toArray(new Table[0]),
+                tableIndex.buildIndex(0),
+                statistics.build(startWatermark, endWatermark),
+                tableHashes.toLongArray(),
+                hashSeed);
         return Run.createRun(file, indexes, directory, salt, sections.getSmallFilters(), sections.getFilters(), buffer);
     }
 

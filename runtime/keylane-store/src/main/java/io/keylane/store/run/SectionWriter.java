@@ -6,6 +6,7 @@ import io.keylane.store.disk.DataFile;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Divides the keys of a new run into {@link Section sections}, and builds their filters. Not thread-safe. */
 final class SectionWriter {
@@ -81,7 +82,8 @@ final class SectionWriter {
     }
 
     /** Ends the last section. */
-    RunDirectory createDirectory(Table[] tables, byte[] tableIndex, RunStatistics statistics) {
+    RunDirectory createDirectory(
+            Table[] tables, byte[] tableIndex, RunStatistics statistics, long[] tableHashes, long hashSeed) {
         finishSection();
         return new RunDirectory(
                 tables,
@@ -90,7 +92,9 @@ final class SectionWriter {
                 index.buildIndex(0),
                 BloomFilter.createFilter(sampledHashes),
                 runLayout.sampleShift(),
-                statistics);
+                statistics,
+                tableHashes,
+                OptionalLong.of(hashSeed));
     }
 
     /** Returns the filters that have no extent of their own, which follow the directory. */

@@ -1,8 +1,11 @@
 package io.keylane.store.run;
 
+import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.Extent;
+import io.keylane.store.key.KeyHasher;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One extent of a run: blocks, then their {@link SparseIndex} with a checksum. The index is paged in and out. */
@@ -51,11 +54,24 @@ final class Table extends Extent {
         return byteCount - dataBytes;
     }
 
-    /** Verifies the index and all blocks in {@code contents}, and returns the index. */
-    byte[] verifyContents(byte[] contents) {
+    /** Extends the content hash of a table by a block, without its checksum, which depends on the run's salt. */
+    static long hashBlock(long previousHash, byte[] bytes, int start, int end) {
+        return new KeyHasher(previousHash).hashKey(bytes, start, end - start);
+    }
+
+    /** Verifies the index, all blocks and their hash, and returns the index. Earlier formats have no {@code expectedHash}. */
+    byte[] verifyContents(byte[] contents, OptionalLong expectedHash) {
         byte[] index = extractIndex(contents);
+        long hash = 0;
         for (int block = 0; block < SparseIndex.getPartCount(index); block++) {
-            verifyRange(contents, SparseIndex.getPartOffset(index, block), SparseIndex.getPartOffset(index, block + 1));
+            int start = SparseIndex.getPartOffset(index, block);
+            int end = SparseIndex.getPartOffset(index, block + 1);
+            verifyRange(contents, start, end);
+            hash = hashBlock(hash, contents, start, end - Checksums.BYTES);
+        }
+        if (expectedHash.isPresent() && expectedHash.getAsLong() != hash) {
+            throw StoreException.createCorruption(
+                    "wrong content hash at address=%d, length=%d".formatted(address, dataBytes));
         }
         return index;
     }

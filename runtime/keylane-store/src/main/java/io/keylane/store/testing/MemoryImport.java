@@ -1,16 +1,21 @@
 package io.keylane.store.testing;
 
+import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.RunMessage.Availability;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.store.PageDigest;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardImport;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
+import io.keylane.store.key.KeyHasher;
+import io.keylane.store.key.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +65,25 @@ final class MemoryImport implements ShardImport {
         return new RunPage(Availability.AVAILABLE, CheckpointId.INITIAL, CheckpointId.INITIAL, query.runId(), 0, parts);
     }
 
+    /** Reads the entries whatever the scope, which is a valid digest for each. */
+    static PageDigest digestEntries(ShardSnapshot snapshot, long expiryLimit, byte[] fromKey, int maxBytes) {
+        ByteWriter page = new ByteWriter();
+        boolean isLast = snapshot.scanEntries(new ScanRange(fromKey, Keys.EMPTY, Integer.MAX_VALUE, maxBytes), page);
+        byte[] entries = page.toByteArray();
+        EntryCursor entry = new EntryCursor();
+        long checksumSum = 0;
+        for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
+            int offset = reader.getPosition();
+            entry.readEntry(reader);
+            if (entry.isLive(Math.max(snapshot.getPosition().watermark(), expiryLimit))) {
+                checksumSum += new KeyHasher(0).hashKey(entries, offset, reader.getPosition() - offset);
+            }
+        }
+        byte[] nextKey = new byte[entry.getKeyLength() + 1];
+        System.arraycopy(entries, entry.getKeyOffset(), nextKey, 0, entry.getKeyLength());
+        return new PageDigest(checksumSum, isLast ? Keys.EMPTY : nextKey, entries.length);
+    }
+
     private static byte[] readEntries(ShardSnapshot snapshot) {
         ByteWriter entries = new ByteWriter();
         snapshot.scanEntries(ALL_ENTRIES, entries);
@@ -69,6 +93,11 @@ final class MemoryImport implements ShardImport {
     @Override
     public long getShard() {
         return shard;
+    }
+
+    @Override
+    public CheckpointId getBaseCheckpoint() {
+        return CheckpointId.INITIAL;
     }
 
     @Override

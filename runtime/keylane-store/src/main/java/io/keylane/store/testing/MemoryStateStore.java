@@ -4,11 +4,13 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.store.LargeCells;
+import io.keylane.store.PageDigest;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardImport;
@@ -316,6 +318,11 @@ public final class MemoryStateStore implements StateStore {
                     checkReadable(shard);
                 }
                 return 0;
+            }
+
+            @Override
+            public PageDigest digestEntries(DigestScope scope, long expiryLimit, byte[] fromKey, int maxBytes) {
+                return MemoryImport.digestEntries(this, expiryLimit, fromKey, maxBytes);
             }
 
             @Override

@@ -72,7 +72,8 @@ class RunComparisonTest {
     private Run writeRun(Segment segment, long watermark) {
         Memtable memtable = createMemtable(segment);
         RunLayout layout = new MemoryBudget(1 << 20, 1 << 20, 0, StoreSizes.DEFAULT).planLayout(0, 0);
-        var writer = new RunWriter(file, new IndexCache(file, 4096), layout, 1, new ByteWriter(), new LongArrayList());
+        var writer = new RunWriter(
+                file, new IndexCache(file, 4096), layout, 1, HASHER.seed(), new ByteWriter(), new LongArrayList());
         for (SortedCursor entry = memtable.openCursor(Keys.EMPTY, Keys.EMPTY); entry.advance(); ) {
             writer.addEntry(entry, 0, entry.getExpiry());
         }

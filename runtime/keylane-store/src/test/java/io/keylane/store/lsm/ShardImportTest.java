@@ -10,13 +10,17 @@ import static io.keylane.store.StoreFixtures.scanSnapshot;
 import static io.keylane.store.StoreFixtures.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.ShardImport;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.run.EarlierRunFormat;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.InvocationHandler;
@@ -28,6 +32,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardImportTest {
     private static final int LARGE_KEY_COUNT = 20_000;
@@ -207,7 +213,7 @@ class ShardImportTest {
         try (LsmStateStore store = LsmStateStore.open(faultyDisk, 512 << 20, new SimpleMeterRegistry());
                 ShardSnapshot snapshot = source.store().openSnapshot(0)) {
             ShardImport restore = store.openRestore(0, createPosition(1), snapshot.listRuns());
-            copyParts(snapshot, restore, Long.MAX_VALUE);
+            copyParts(EarlierRunFormat.convertSnapshot(snapshot), restore, Long.MAX_VALUE);
             store.finishImports(List.of(restore));
 
             assertThat(scanShard(store, 0)).isEqualTo(scanShard(source.store(), 0));
@@ -224,7 +230,37 @@ class ShardImportTest {
     }
 
     @Test
-    void rewritesRestoredRunsOfAnotherHashSeed() {
+    void refusesPartWithWrongValueAndValidChecksum() {
+        addRun(10, source);
+        try (ShardSnapshot snapshot = source.store().openSnapshot(0)) {
+            ShardImport shardImport = openImport(target.store(), 0, snapshot);
+            RunQuery query = shardImport.createQueries().get(0);
+            RunPage page = snapshot.readRun(query, Long.MAX_VALUE);
+            byte[] table = page.parts().get(1);
+            addCrcPolynomial(table, new String(table, ISO_8859_1).indexOf("v".repeat(100)));
+
+            assertThatThrownBy(() -> shardImport.acceptPage(query, page)).hasMessageContaining("wrong content hash");
+        }
+        copyAndVerify();
+    }
+
+    @Test
+    void copiesAndReopensRunsOfEarlierFormat() {
+        addRun(100, source);
+        try (ShardSnapshot snapshot = source.store().openSnapshot(0)) {
+            ShardImport shardImport = openImport(target.store(), 0, snapshot);
+            copyParts(EarlierRunFormat.convertSnapshot(snapshot), shardImport, Long.MAX_VALUE);
+            target.store().finishImports(List.of(shardImport));
+        }
+        assertThat(copyAndVerify()).isZero();
+        try (ShardSnapshot snapshot = target.store().openSnapshot(0)) {
+            assertThat(snapshot.listRuns()).singleElement().matches(run -> run.contentHash() == run.runId());
+        }
+    }
+
+    @ParameterizedTest(name = "hasEarlierFormat={0}")
+    @ValueSource(booleans = {false, true})
+    void rewritesRestoredRunsOfAnotherHashSeedOnlyIfTheyDoNotRecordIt(boolean hasEarlierFormat) {
         source.close();
         source = ReplicaStore.open(new SimulatedStoreDisk(), 512 << 20, ReplicaStore.HASH_SEED + 1, Role.INDEPENDENT);
         addRun(LARGE_KEY_COUNT, source);
@@ -235,13 +271,33 @@ class ShardImportTest {
                         new Segment().delete("key-1-0").encode());
         try (ShardSnapshot snapshot = source.store().openSnapshot(0)) {
             ShardImport restore = target.store().openRestore(0, createPosition(1), snapshot.listRuns());
-            copyParts(snapshot, restore, Long.MAX_VALUE);
+            copyParts(
+                    hasEarlierFormat ? EarlierRunFormat.convertSnapshot(snapshot) : snapshot, restore, Long.MAX_VALUE);
             target.store().finishImports(List.of(restore));
         }
 
         assertThat(StoreFixtures.readValue(target.store(), 0, "key-1-0")).isNull();
         assertThat(IntStream.range(1, 1000))
                 .allMatch(number -> StoreFixtures.readValue(target.store(), 0, "key-1-" + number) != null);
-        waitUntil(() -> target.getMeter("runs") == 1);
+        assertThat(target.getMeter("compacted.bytes") > 0).isEqualTo(hasEarlierFormat);
+        waitUntil(() -> target.getMeter("runs") == (hasEarlierFormat ? 1 : 2));
+    }
+
+    @Test
+    void findsKeysThroughRibbonFiltersOfAnotherHashSeed() {
+        source.close();
+        source = ReplicaStore.open(new SimulatedStoreDisk(), 128 << 10, ReplicaStore.HASH_SEED + 1, Role.INDEPENDENT);
+        addRun(LARGE_KEY_COUNT, source);
+        source.store().purgeShards(List.of(0L)).join();
+        try (ShardSnapshot snapshot = source.store().openSnapshot(0)) {
+            ShardImport restore = target.store().openRestore(0, createPosition(1), snapshot.listRuns());
+            copyParts(snapshot, restore, Long.MAX_VALUE);
+            target.store().finishImports(List.of(restore));
+        }
+        target = restartReplica(target);
+        waitUntil(() -> target.getMeter("off.heap.bytes") > 0 && target.getMeter("filter.bytes") > LARGE_KEY_COUNT);
+
+        assertThat(IntStream.range(0, 1000))
+                .allMatch(number -> StoreFixtures.readValue(target.store(), 0, "key-1-" + number) != null);
     }
 }

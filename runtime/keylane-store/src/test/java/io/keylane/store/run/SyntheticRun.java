@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
@@ -100,7 +101,9 @@ public final class SyntheticRun {
                         createIndex(sectionCount, KEY_CLASS_COUNT, 0),
                         new long[(int) (sampleCount / BloomFilter.KEYS_PER_WORD + 2) & ~1],
                         layout.sampleShift(),
-                        new RunStatistics(entryCount, 0, dataBytes, 0, expiries, 0, 1000))
+                        new RunStatistics(entryCount, 0, dataBytes, 0, expiries, 0, 1000),
+                        new long[tableCount],
+                        OptionalLong.of(0))
                 .writeTo(writer);
         Checksums.appendChecksum(writer, 0, salt);
         return writer.toByteArray();

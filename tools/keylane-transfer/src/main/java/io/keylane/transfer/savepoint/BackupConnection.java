@@ -9,6 +9,7 @@ import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedDigestResponse;
 import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
+import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.runtime.MessageHandler;
 import java.util.Map;
@@ -62,7 +63,8 @@ final class BackupConnection implements MessageHandler, AutoCloseable {
                                 plan.checkpoint(),
                                 shard,
                                 plan.expiryLimit(),
-                                fromKey))
+                                fromKey,
+                                DigestScope.ALL_RUNS))
                 .map(PinnedDigestResponse.class::cast);
     }
 
