@@ -17,6 +17,7 @@ import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.StorageNode;
+import io.keylane.storage.latency.LatencyEnvironment;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
@@ -191,9 +192,9 @@ final class HarnessCluster {
 
     private void startStorageNode(String name, SimulatedDisk disk) {
         SimulatedNode node = simulation.startNode(name);
+        var environment = new LatencyEnvironment(node, StorageSettings.DEFAULT, LatencyProfile.parse(STORAGE_LATENCY));
         var storageNode = new StorageNode(
-                node, COORDINATORS, "", StorageSettings.DEFAULT, disk, disk, new CompositeMeterRegistry());
-        storageNode.setLatencyProfile(LatencyProfile.parse(STORAGE_LATENCY));
+                environment, COORDINATORS, "", StorageSettings.DEFAULT, disk, disk, new CompositeMeterRegistry());
         node.getMainLoop().execute(storageNode::start);
     }
 

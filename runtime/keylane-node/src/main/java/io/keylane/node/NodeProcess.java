@@ -157,10 +157,7 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
     }
 
     private NetworkFaults injectNetworkFaults(Map<String, String> parameters) {
-        if (!configuration.get(CommonSettings.FAULT_INJECTION)) {
-            throw new IllegalArgumentException(
-                    "Network faults require " + CommonSettings.FAULT_INJECTION.name() + "=true");
-        }
+        CommonSettings.requireFaultInjection(configuration);
         NetworkFaults faults = NetworkFaults.parse(parameters);
         environment.getTcpTransport().setFaults(faults);
         LOGGER.warn("Injected {}", faults);

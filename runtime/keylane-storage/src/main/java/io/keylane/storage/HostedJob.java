@@ -1,6 +1,5 @@
 package io.keylane.storage;
 
-import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.read.ReadService;
 import io.keylane.storage.read.ShardAvailability;
 import io.keylane.storage.repair.JobRepair;
@@ -25,13 +24,13 @@ final class HostedJob {
     final JobPurges purges;
     private final LogTrimmer trimmer;
 
-    HostedJob(StorageContext context, JobReplica replica, ResponseScheduler scheduler, NodeThrottles throttles) {
+    HostedJob(StorageContext context, JobReplica replica, NodeThrottles throttles) {
         this.replica = replica;
         this.availability = new ShardAvailability(replica);
         this.control = new JobControl(context, replica);
         this.trimmer = new LogTrimmer(context, replica);
-        this.stager = new SegmentStager(context, replica, trimmer, scheduler);
-        this.reads = new ReadService(context, scheduler);
+        this.stager = new SegmentStager(context, replica, trimmer);
+        this.reads = new ReadService(context);
         this.repair = new JobRepair(context, replica, control, stager, trimmer, throttles);
 
         this.purges = new JobPurges(context, replica, control, trimmer);

@@ -24,8 +24,6 @@ import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.ReportSender;
-import io.keylane.storage.latency.LatencyProfile;
-import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.read.Refusals;
 import io.keylane.storage.replica.JobRecovery;
 import io.keylane.storage.replica.JobReplica;
@@ -75,7 +73,6 @@ public final class StorageNode implements MessageHandler {
     private final Disk disk;
     private final StoreProvider storeProvider;
     private final StorageMetrics metrics;
-    private final ResponseScheduler scheduler;
     private final long incarnation;
     private CompletableFuture<Boolean> contextClosed = CompletableFuture.completedFuture(true);
     private @Nullable StorageContext context;
@@ -111,11 +108,7 @@ public final class StorageNode implements MessageHandler {
         this.disk = disk;
         this.storeProvider = storeProvider;
         this.metrics = new StorageMetrics(meters);
-        this.scheduler = new ResponseScheduler(
-                environment.getMainLoop(),
-                environment.createRandom(),
-                settings.reads().tickNanos(),
-                LatencyProfile.NONE);
+
         this.incarnation = environment.createRandom().nextLong();
     }
 
@@ -152,10 +145,6 @@ public final class StorageNode implements MessageHandler {
     /** Declares that a release before 0.3.0 has created the directory. Must precede {@link #start}. */
     public void markDataFromEarlierRelease() {
         isDirectoryFromEarlierRelease = true;
-    }
-
-    public void setLatencyProfile(LatencyProfile profile) {
-        scheduler.setProfile(profile);
     }
 
     /** Returns a future that completes, on another loop, when the store is closed. */
@@ -278,7 +267,7 @@ public final class StorageNode implements MessageHandler {
                     storeFailure = "";
                     corruptionCount = 0;
                     diskUsage = recovered.usage();
-                    service = new StorageService(newContext, scheduler, jobs, () -> diskUsage);
+                    service = new StorageService(newContext, jobs, () -> diskUsage);
                     sendReport();
                 });
     }

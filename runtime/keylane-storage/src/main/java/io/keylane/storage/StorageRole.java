@@ -6,7 +6,9 @@ import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
 import io.keylane.node.config.SettingParsers;
+import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.storage.latency.LatencyEnvironment;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.FileDisk;
 import io.keylane.storage.runtime.StorageSettings;
@@ -39,7 +41,7 @@ public final class StorageRole implements NodeRole {
             LatencyProfile::parse);
     public static final Setting<Duration> LATENCY_TICK = new Setting<>(
             "storage.latency-tick",
-            "2ms",
+            LatencyEnvironment.DEFAULT_TICK.toMillis() + "ms",
             "Injected delays are rounded up to this; a task gets one read response per tick.",
             SettingParsers.createDurationParser("1ms", "100ms"));
     public static final Setting<Integer> READER_THREADS = new Setting<>(
@@ -119,15 +121,14 @@ public final class StorageRole implements NodeRole {
         Configuration configuration = context.getConfiguration();
         EventLoop mainLoop = context.getEnvironment().getMainLoop();
         FileDisk disk = new FileDisk(context.getDataDirectory().resolve("log"));
-        StorageNode node = CompletableFuture.supplyAsync(() -> startNode(context, configuration, disk), mainLoop)
+        StorageMemory memory = new StorageMemory(configuration);
+        memory.warnIfInsufficient();
+        StorageSettings settings = createSettings(configuration, memory);
+        Environment environment = configureLatency(context, settings);
+        StorageNode node = CompletableFuture.supplyAsync(
+                        () -> startNode(context, environment, settings, memory, disk), mainLoop)
                 .join();
         context.addReadinessCheck(node::findUnreadyReason);
-        context.addAdminRoute("POST", "/latency", parameters -> {
-            LatencyProfile profile = LatencyProfile.parse(parameters.getOrDefault("spec", ""));
-            CompletableFuture.runAsync(() -> node.setLatencyProfile(profile), mainLoop)
-                    .join();
-            return Map.of("latency", profile.toString());
-        });
         return () -> {
             CompletableFuture.completedFuture(node)
                     .thenComposeAsync(StorageNode::stop, mainLoop)
@@ -136,14 +137,33 @@ public final class StorageRole implements NodeRole {
         };
     }
 
-    private static StorageNode startNode(NodeContext context, Configuration configuration, FileDisk disk) {
-        StorageMemory memory = new StorageMemory(configuration);
-        memory.warnIfInsufficient();
+    /** Returns the node's own environment, unless latency is injected or the admin API may inject it. */
+    private static Environment configureLatency(NodeContext context, StorageSettings settings) {
+        Configuration configuration = context.getConfiguration();
+        LatencyProfile initialProfile = configuration.get(LATENCY);
+        var environment = new LatencyEnvironment(
+                context.getEnvironment(), settings, initialProfile, configuration.get(LATENCY_TICK));
+        context.addAdminRoute("POST", "/latency", parameters -> {
+            CommonSettings.requireFaultInjection(configuration);
+            LatencyProfile profile = LatencyProfile.parse(parameters.getOrDefault("spec", ""));
+            environment.setProfile(profile);
+            return Map.of("latency", profile.toString());
+        });
+        boolean injectsLatency = configuration.get(CommonSettings.FAULT_INJECTION) || !initialProfile.isZero();
+        return injectsLatency ? environment : context.getEnvironment();
+    }
+
+    private static StorageNode startNode(
+            NodeContext context,
+            Environment environment,
+            StorageSettings settings,
+            StorageMemory memory,
+            FileDisk disk) {
         StorageNode node = new StorageNode(
-                context.getEnvironment(),
+                environment,
                 context.getCoordinators(),
-                configuration.get(CommonSettings.ZONE),
-                createSettings(configuration, memory),
+                context.getConfiguration().get(CommonSettings.ZONE),
+                settings,
                 disk,
                 new DirectoryStoreProvider(
                         context.getDataDirectory().resolve("store"),
@@ -152,7 +172,6 @@ public final class StorageRole implements NodeRole {
                                 .getLeastSignificantBits(),
                         context.getMeterRegistry()),
                 context.getMeterRegistry());
-        node.setLatencyProfile(configuration.get(LATENCY));
         node.setRefusalHandler(context::exitWithError);
         if (context.isDataFromEarlierRelease()) {
             node.markDataFromEarlierRelease();
@@ -182,7 +201,7 @@ public final class StorageRole implements NodeRole {
                         new StorageSettings.Lookups(configuration.get(LOOKUP_RATE), configuration.get(LOOKUP_THREADS)))
                 .withRunCopies(configuration.get(COPY_RUNS))
                 .withReads(new StorageSettings.Reads(
-                        configuration.get(LATENCY_TICK).toNanos(),
+                        reads.tickNanos(),
                         reads.floorWaitNanos(),
                         configuration.get(READER_THREADS),
                         memory.scaleBufferBudget(reads.queuedBytes()),

@@ -22,7 +22,6 @@ import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
-import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.lookup.LookupService;
 import io.keylane.storage.repair.NodeThrottles;
 import io.keylane.storage.repair.RunSharing;
@@ -40,7 +39,6 @@ import java.util.function.Supplier;
 /** Routes messages to the jobs of an open store. Thread ownership: the main loop. */
 final class StorageService {
     private final StorageContext context;
-    private final ResponseScheduler scheduler;
 
     private final NodeThrottles throttles;
     private final LookupService lookups;
@@ -56,22 +54,17 @@ final class StorageService {
     private boolean hasDirective;
     private long directiveSequenceNumber;
 
-    StorageService(
-            StorageContext context,
-            ResponseScheduler scheduler,
-            List<JobReplica> recoveredJobs,
-            Supplier<DiskUsage> usageSupplier) {
+    StorageService(StorageContext context, List<JobReplica> recoveredJobs, Supplier<DiskUsage> usageSupplier) {
         this.context = context;
-        this.scheduler = scheduler;
 
         this.throttles = new NodeThrottles(context);
-        this.lookups = new LookupService(context, scheduler);
+        this.lookups = new LookupService(context);
         this.nodePurges = new NodePurges(context);
         this.sharing = context.getStore().getRunExchange().map(exchange -> new RunSharing(context, exchange));
         this.scrubber = new Scrubber(context, usageSupplier, () -> jobs.values().stream()
                 .map(job -> new Scrubber.Job(job.replica, job.control))
                 .toList());
-        recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, scheduler, throttles)));
+        recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, throttles)));
         runMaintenance();
     }
 
@@ -230,8 +223,7 @@ final class StorageService {
     }
 
     private HostedJob getOrCreateJob(int jobId) {
-        return jobs.computeIfAbsent(
-                jobId, id -> new HostedJob(context, new JobReplica(context, id), scheduler, throttles));
+        return jobs.computeIfAbsent(jobId, id -> new HostedJob(context, new JobReplica(context, id), throttles));
     }
 
     private void runMaintenance() {

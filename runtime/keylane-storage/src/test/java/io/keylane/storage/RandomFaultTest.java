@@ -3,7 +3,6 @@ package io.keylane.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.testing.NetworkConditions;
-import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.testing.SimulatedDisk;
 import io.keylane.storage.testing.SimulatedDisk.SyncMode;
 import java.time.Duration;
@@ -89,7 +88,7 @@ final class RandomFaultTest {
             case 14 -> disk.setSyncMode(SyncMode.FAILING);
             case 15 -> disk.getStore().setFailing(true);
             case 16 -> disk.getStore().setFlushSuspended(true);
-            case 17 -> cluster.nodes.get(name).setLatencyProfile(LatencyProfile.parse("remote"));
+            case 17 -> cluster.setLatency(name, "remote");
             case 18 -> killProcess(name);
             case 19 -> cluster.replaceDisk(targetName, new SimulatedDisk());
             case 20 -> cluster.replaceDisk(targetName, oldDisk.copyDurableState());

@@ -8,7 +8,6 @@ import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.storage.StorageProbe.ReadResult;
-import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
@@ -67,14 +66,13 @@ final class ReadTest {
     void refusesReadThatRacesWithShardDeletion() {
         job.runEpochs(10);
         String key = job.copyEntries(0).firstKey();
-        cluster.nodes.get("c").setLatencyProfile(LatencyProfile.parse("fixed:5ms"));
-        long readId = probe.sendReads("c", job.state.completed, 0, List.of(key));
-        cluster.runFor(1);
+        probe.readResults.clear();
+        cluster.nodes.get("c").handleMessage("worker-1", probe.createReadRequest(job.state.completed, 0, List.of(key)));
         job.state.placement = StorageCluster.createPlacement(2, 4, List.of(0, 1, 3), List.of());
         cluster.nodes.get("c").handleMessage("coordinator", new PlacementUpdate(1, job.state.placement));
         cluster.runFor(50);
 
-        assertThat(probe.readResults.get(readId).status()).isEqualTo(Status.UNAVAILABLE);
+        assertThat(probe.readResults.values()).extracting(ReadResult::status).containsExactly(Status.UNAVAILABLE);
     }
 
     @Test
@@ -117,7 +115,7 @@ final class ReadTest {
 
     @Test
     void drawsOneDelayPerKeyAndCoalescesPerTick() {
-        cluster.nodes.get("a").setLatencyProfile(LatencyProfile.parse("remote"));
+        cluster.setLatency("a", "remote");
         int keyCount = 20_000;
         long startNanos = cluster.simulation.getNanos();
         long firstId = probe.sendReads("a", CheckpointId.INITIAL, 0, Collections.nCopies(keyCount, "key"));
@@ -135,8 +133,7 @@ final class ReadTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 50, 1500})
     void neverAnswersBeforeFixedDelay(int delayMillis) {
-        StorageCluster.REPLICAS.forEach(
-                name -> cluster.nodes.get(name).setLatencyProfile(LatencyProfile.parse("fixed:" + delayMillis + "ms")));
+        StorageCluster.REPLICAS.forEach(name -> cluster.setLatency(name, "fixed:" + delayMillis + "ms"));
         long dueNanos = cluster.simulation.getNanos() + MILLISECONDS.toNanos(delayMillis);
         long readId = probe.sendReads("a", CheckpointId.INITIAL, 0, List.of("key"));
         job.stageEpoch();
@@ -152,7 +149,7 @@ final class ReadTest {
     void refusesReadsBeyondQueueBudget() {
         StorageCluster small = new StorageCluster(2, StorageCluster.SMALL_SETTINGS);
         StorageProbe smallProbe = new ModelJob(small, 1, 1).probe;
-        small.nodes.get("a").setLatencyProfile(LatencyProfile.parse("fixed:1s"));
+        small.setLatency("a", "fixed:1s");
         for (int index = 0; index < 300; index++) {
             smallProbe.sendReads("a", CheckpointId.INITIAL, 0, Collections.nCopies(1000, "key"));
         }
@@ -220,7 +217,7 @@ final class ReadTest {
         smallJob.probe.sendSegments("a", checkpoint, CheckpointId.INITIAL, List.of(segment));
         smallJob.state.completed = checkpoint;
         small.runFor(500);
-        small.nodes.get("a").setLatencyProfile(LatencyProfile.parse("fixed:1s"));
+        small.setLatency("a", "fixed:1s");
         long maxValueCount = StorageCluster.SMALL_SETTINGS.reads().queuedBytes() / value.length() + 1;
 
         // The second round shows that the first has released its share of the budget.

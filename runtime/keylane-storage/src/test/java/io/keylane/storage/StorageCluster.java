@@ -13,6 +13,8 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.storage.latency.LatencyEnvironment;
+import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.storage.testing.SimulatedDisk;
@@ -55,6 +57,7 @@ final class StorageCluster {
     final SimulatedCluster simulation;
     final Map<String, SimulatedDisk> disks = new TreeMap<>();
     final Map<String, StorageNode> nodes = new TreeMap<>();
+    private final Map<String, LatencyEnvironment> environments = new TreeMap<>();
     final Map<String, StorageReport> reports = new TreeMap<>();
 
     /** The nodes to which the coordinator sends nothing. */
@@ -107,8 +110,9 @@ final class StorageCluster {
         SimulatedNode process = simulation.startNode(name);
         disks.put(name, disk);
         meters.put(name, new SimpleMeterRegistry());
+        environments.put(name, new LatencyEnvironment(process, settings, LatencyProfile.NONE));
         StorageNode node = new StorageNode(
-                process,
+                environments.get(name),
                 List.of(coordinator.getEndpoint()),
                 "zone",
                 settings,
@@ -117,6 +121,10 @@ final class StorageCluster {
                 meters.get(name));
         nodes.put(name, node);
         process.getMainLoop().execute(node::start);
+    }
+
+    void setLatency(String name, String spec) {
+        environments.get(name).setProfile(LatencyProfile.parse(spec));
     }
 
     void cutPower(String name) {

@@ -147,14 +147,18 @@ final class StorageProbe {
     /** Returns the first read id; the others follow it. */
     long sendReads(String nodeName, CheckpointId floor, int shard, List<String> keys) {
         long firstId = nextId + 1;
+        process.getTransport().sendMessage(nodeName, createReadRequest(floor, shard, keys));
+        return firstId;
+    }
+
+    ReadRequest createReadRequest(CheckpointId floor, int shard, List<String> keys) {
         ByteWriter reads = new ByteWriter();
         for (String key : keys) {
             reads.writeVarLong(++nextId);
             reads.writeVarLong(shard);
             reads.writeString(key);
         }
-        process.getTransport().sendMessage(nodeName, new ReadRequest(getClient(), floor, reads.toByteArray()));
-        return firstId;
+        return new ReadRequest(getClient(), floor, reads.toByteArray());
     }
 
     /** No response counts as UNAVAILABLE. */

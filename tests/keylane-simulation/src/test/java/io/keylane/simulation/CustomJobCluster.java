@@ -23,6 +23,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.StorageNode;
+import io.keylane.storage.latency.LatencyEnvironment;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
@@ -209,9 +210,14 @@ final class CustomJobCluster implements Job {
         int index = STORAGE_NAMES.indexOf(name);
         SimulatedNode node = simulation.startNode(name);
         SimulatedDisk disk = disks.get(index);
-        StorageNode storageNode =
-                new StorageNode(node, COORDINATORS, "", storage, disk, disk, storageMeters.get(index));
-        storageNode.setLatencyProfile(LatencyProfile.parse("remote"));
+        StorageNode storageNode = new StorageNode(
+                new LatencyEnvironment(node, storage, LatencyProfile.parse("remote")),
+                COORDINATORS,
+                "",
+                storage,
+                disk,
+                disk,
+                storageMeters.get(index));
         if (nodesFromEarlierRelease.contains(name)) {
             storageNode.markDataFromEarlierRelease();
         }

@@ -25,6 +25,7 @@ import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.simulation.fault.MachineStalls;
 import io.keylane.storage.StorageNode;
+import io.keylane.storage.latency.LatencyEnvironment;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
@@ -125,14 +126,13 @@ final class SlowMachinesCluster {
         storageNodes.add(new MachineStalls(simulation, node));
         var disk = new SimulatedDisk();
         var storageNode = new StorageNode(
-                node,
+                new LatencyEnvironment(node, StorageSettings.DEFAULT, LatencyProfile.parse("remote")),
                 CustomJobCluster.COORDINATORS,
                 "",
                 StorageSettings.DEFAULT,
                 disk,
                 disk,
                 new SimpleMeterRegistry());
-        storageNode.setLatencyProfile(LatencyProfile.parse("remote"));
         node.getMainLoop().execute(storageNode::start);
     }
 

@@ -111,7 +111,7 @@ final class MeasuredPhase {
         }
     }
 
-    private ChildProcess startWatcher() {
+    private ChildProcess startWatcher() throws IOException {
         List<String> options = new ArrayList<>(
                 List.of("--output-directory=" + plan.outputDirectory(), "--tasks=" + system.getTaskCount()));
         // The CPU time of a restarted worker would be missing.

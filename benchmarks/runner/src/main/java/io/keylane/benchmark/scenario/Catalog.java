@@ -61,6 +61,22 @@ public final class Catalog {
 
     private void addThroughputCases() {
         addCase("headline").setRate(HEADLINE_RATE).setTarget("p99 <= 250 ms");
+        addCase("headline-tls")
+                .setRate(HEADLINE_RATE)
+                .addArguments("--set", "cluster.tls=true")
+                .setTarget("p99 <= 250 ms");
+        addRatio("headline-tls", "headline", Metric.EVENTS_PER_CPU_SECOND, "");
+        addCase("idle")
+                .setRate(2000)
+                .setSeconds(60)
+                .setProperty("cards", 2_000_000)
+                .setTarget("cores <= 0.4");
+        addCase("many-tasks")
+                .setRate(100_000)
+                .setSeconds(60)
+                .setProperty("cards", 2_000_000)
+                .addArguments("--workers", "10", "--tasks-per-worker", "50", "--worker-jvm-option=-Xmx2g")
+                .setTarget("50,000 events per CPU-second of the workers");
         addCase("backlog");
         addCase("latency")
                 .setRate(100_000)
@@ -76,7 +92,9 @@ public final class Catalog {
                     .setSeconds(40)
                     .setTarget("the peak is the highest rate with p99 <= 250 ms");
         }
-        addRatio("headline", "flink-local/backlog", Metric.EVENTS_PER_CPU_SECOND, ">= 2");
+        addRatio("headline", "flink-local/backlog", Metric.EVENTS_PER_CPU_SECOND, ">= 2.5");
+        addCase("efficient-rate").setRate(600_000).setSeconds(300).setTarget("p99 <= 250 ms");
+        addRatio("efficient-rate", "flink-local/backlog", Metric.EVENTS_PER_CPU_SECOND, ">= 3");
         addRatio("backlog", "flink-local/backlog", Metric.EVENTS_PER_CPU_SECOND, "");
         addRatio("backlog", "flink-remote/backlog", Metric.EVENTS_PER_CPU_SECOND, "");
         addRatio("latency", "flink-local/latency", Metric.P99_MS, "<= 0.1");
@@ -112,6 +130,13 @@ public final class Catalog {
                 .setProperty("hot_merchant_share", 0.8)
                 .measureTimers()
                 .setTarget("p99 <= 250 ms at 200,000 events/s on one merchant");
+        for (String key : List.of("card", "merchant")) {
+            addCase("hot-key-peak/" + key)
+                    .setRate(500_000)
+                    .setSeconds(40)
+                    .setProperty("hot_" + key + "_share", 0.8)
+                    .setTarget("p99 <= 250 ms at 400,000 events/s on one " + key);
+        }
         addCase("hot-neighbors/no-hot-key").setRate(HEADLINE_RATE).setWorkload("no-hot-key");
         addCase("hot-neighbors/fixed").setRate(HEADLINE_RATE);
         addCase("hot-neighbors/moving").setRate(HEADLINE_RATE).setProperty("hot_key_period_events", 3 * HEADLINE_RATE);

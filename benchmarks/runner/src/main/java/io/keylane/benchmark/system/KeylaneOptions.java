@@ -46,11 +46,12 @@ public final class KeylaneOptions {
                 limitBytes);
     }
 
-    List<String> formatArguments() {
-        List<String> arguments = new ArrayList<>(List.of(
-                "--workers=" + workerCount,
-                "--tasks-per-worker=" + tasksPerWorker,
-                "--storage-nodes=" + storageNodeCount));
+    /** A case that has its own worker count also has its own task count. */
+    List<String> formatArguments(List<String> caseArguments) {
+        List<String> arguments = new ArrayList<>(List.of("--storage-nodes=" + storageNodeCount));
+        if (!caseArguments.contains("--workers")) {
+            arguments.addAll(List.of("--workers=" + workerCount, "--tasks-per-worker=" + tasksPerWorker));
+        }
         settings.forEach(setting -> arguments.add("--set=" + setting));
         workerJvmOptions.forEach(option -> arguments.add("--worker-jvm-option=" + option));
         storageJvmOptions.forEach(option -> arguments.add("--storage-jvm-option=" + option));

@@ -9,6 +9,7 @@ import io.keylane.benchmark.process.ChildProcess;
 import io.keylane.benchmark.process.CoreSet;
 import io.keylane.benchmark.process.MemoryCgroup;
 import io.keylane.benchmark.scenario.Case;
+import io.keylane.launcher.local.ClusterDirectory;
 import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.local.LocalNode;
 import io.keylane.launcher.process.Installation;
@@ -133,20 +134,29 @@ public final class KeylaneSystem implements MeasuredSystem {
     }
 
     @Override
-    public int getTaskCount() {
-        return options.workerCount * options.tasksPerWorker;
+    public int getTaskCount() throws IOException {
+        return cluster.readManifest().findNodes(Role.WORKER).size() * Integer.parseInt(readSetting("worker.tasks"));
+    }
+
+    /** Returns the unparsed value, or an empty string, because another version's distribution may have other settings. */
+    private String readSetting(String name) throws IOException {
+        return new ClusterDirectory(deployment.directory())
+                .readSettings("worker-0")
+                .getOrDefault(name, "");
     }
 
     @Override
     public Monitor startMonitor() throws IOException {
-        // The settings files are not loaded, because another version's distribution may have other settings.
         List<NodeEndpoint> endpoints = cluster.readManifest().findNodes(Role.COORDINATOR).stream()
                 .map(node -> new NodeEndpoint(
                         node.name(),
                         node.toAdminAddress().getHostString(),
                         node.toAdminAddress().getPort()))
                 .toList();
-        var access = new ClusterAccess(deployment.directory().resolve("security"), false, endpoints);
+        var access = new ClusterAccess(
+                deployment.directory().resolve("security"),
+                Boolean.parseBoolean(readSetting("cluster.tls")),
+                endpoints);
         return new ClusterMonitor(cluster, new ClusterClient(access, null));
     }
 
@@ -159,7 +169,7 @@ public final class KeylaneSystem implements MeasuredSystem {
             arguments.add("--latency=remote");
         }
         arguments.addAll(caseArguments);
-        arguments.addAll(options.formatArguments());
+        arguments.addAll(options.formatArguments(caseArguments));
         arguments.add("--");
         arguments.addAll(deployment.jobArguments());
         return startCommand("start", arguments);

@@ -14,7 +14,7 @@ public interface MeasuredSystem {
     Map<String, List<Long>> getProcessIds();
 
     /** Returns the number of parallel tasks of the job. */
-    int getTaskCount();
+    int getTaskCount() throws IOException;
 
     /** Returns a monitor that covers the time from now on. */
     Monitor startMonitor() throws IOException;

@@ -1,7 +1,6 @@
 package io.keylane.engine.staging;
 
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
@@ -62,8 +61,6 @@ public final class EpochStager {
     private CheckpointId lastCheckpoint;
     private CheckpointId commonCommit = CheckpointId.INITIAL;
     private int placementVersion;
-    /** Storage logs entries uncompressed, so compression gains nothing on loopback. */
-    private boolean isStorageLocal;
 
     private boolean isCheckScheduled;
 
@@ -142,7 +139,6 @@ public final class EpochStager {
     /** Switches to a placement with a higher version, whose endpoints are registered with the transport. */
     public void updatePlacement(Placement placement) {
         placementVersion = placement.version();
-        isStorageLocal = placement.nodes().stream().allMatch(NodeEndpoint::hasLoopbackHost);
         groups = ShardGroup.createGroups(shards, placement);
         Map<String, BitSet> shardsByNode = new HashMap<>();
         quorums.clear();
@@ -207,7 +203,10 @@ public final class EpochStager {
     }
 
     private SegmentBlock encodeBlock(List<Segment> segments) {
-        return isStorageLocal ? SegmentBlock.concatenateSegments(segments) : SegmentBlock.encodeSegments(segments);
+        // Storage logs entries uncompressed, so compression gains nothing on loopback.
+        return context.transport().isLoopbackOnly()
+                ? SegmentBlock.concatenateSegments(segments)
+                : SegmentBlock.encodeSegments(segments);
     }
 
     private ReplicaWriter getWriter(String nodeName) {

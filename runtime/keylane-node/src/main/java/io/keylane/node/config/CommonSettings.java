@@ -63,7 +63,7 @@ public final class CommonSettings {
     public static final Setting<Boolean> FAULT_INJECTION = new Setting<>(
             "cluster.fault-injection",
             "false",
-            "Whether the admin API may partition this node from others, for fault tests.",
+            "Whether the admin API may partition this node from others and change storage.latency, for fault tests.",
             SettingParsers::parseBoolean);
 
     /** This and the next setting are listed by the coordinators. A storage node reads them to divide its memory. */
@@ -114,6 +114,13 @@ public final class CommonSettings {
                     .formatted(TLS.name(), BIND_HOST.name(), configuration.get(BIND_HOST)));
         }
         return isEnabled;
+    }
+
+    /** Throws {@link IllegalArgumentException} unless the admin API may inject faults. */
+    public static void requireFaultInjection(Configuration configuration) {
+        if (!configuration.get(FAULT_INJECTION)) {
+            throw new IllegalArgumentException("Injecting a fault requires " + FAULT_INJECTION.name() + "=true");
+        }
     }
 
     public static String getAdvertisedHost(Configuration configuration) {

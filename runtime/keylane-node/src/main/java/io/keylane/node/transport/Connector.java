@@ -94,6 +94,11 @@ final class Connector implements Network, AutoCloseable {
     }
 
     @Override
+    public boolean isLoopbackOnly() {
+        return clientContext == null;
+    }
+
+    @Override
     public Payload encodeMessage(Message message) {
         return new EncodedMessage(Frames.encodeMessage(message));
     }

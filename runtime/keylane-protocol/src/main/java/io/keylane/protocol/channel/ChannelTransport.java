@@ -74,6 +74,11 @@ public final class ChannelTransport implements Transport {
                 || getPeer(peerName).getChannel(trafficClass).requestConnection();
     }
 
+    @Override
+    public boolean isLoopbackOnly() {
+        return context.network.isLoopbackOnly();
+    }
+
     /**
      * Takes a connection that either side has opened, and returns the receiver of its events. Only the main loop calls it.
      *

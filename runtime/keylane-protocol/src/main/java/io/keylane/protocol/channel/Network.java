@@ -20,4 +20,9 @@ public interface Network {
 
     /** Runs on the main loop, and calls {@code resultHandler} once, in a later action of that loop. */
     void openConnection(NodeEndpoint endpoint, TrafficClass trafficClass, Consumer<ConnectResult> resultHandler);
+
+    /** See {@code Transport.isLoopbackOnly}. */
+    default boolean isLoopbackOnly() {
+        return false;
+    }
 }

@@ -34,4 +34,9 @@ public interface Transport {
      * tries to connect, so that a later call may return true even if no message is sent.
      */
     boolean isConnected(String nodeName, TrafficClass trafficClass);
+
+    /** Returns whether all connections are unencrypted and within this machine. */
+    default boolean isLoopbackOnly() {
+        return false;
+    }
 }

@@ -9,7 +9,6 @@ import io.keylane.protocol.message.LookupMessage.StateSelection;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.EventLoop;
-import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.runtime.Throttle;
@@ -17,8 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Admits the lookups of all jobs. They share no thread, queue or budget with the jobs' own reads, and nothing waits for a
@@ -49,14 +46,11 @@ public final class LookupService {
     }
 
     private final StorageContext context;
-    private final ResponseScheduler scheduler;
     private final Throttle quota;
     private final List<ReaderThread> readers = new ArrayList<>();
-    private long delayedBytes;
 
-    public LookupService(StorageContext context, ResponseScheduler scheduler) {
+    public LookupService(StorageContext context) {
         this.context = context;
-        this.scheduler = scheduler;
         this.quota = new Throttle(context.getSettings().lookups().readsPerSecond(), context.getNanos());
     }
 
@@ -84,10 +78,10 @@ public final class LookupService {
             List<KeyResult> results = task.collectResults();
             long backlogBytes =
                     context.getEnvironment().getTransport().getBacklogBytes(senderName, TrafficClass.REQUEST);
-            if (delayedBytes + backlogBytes > MAX_UNSENT_BYTES) {
+            if (backlogBytes > MAX_UNSENT_BYTES) {
                 refuseRequest(senderName, request, KeyStatus.UNAVAILABLE);
             } else {
-                sendResults(senderName, results, arrivalNanos);
+                sendResults(senderName, results);
             }
         });
     }
@@ -120,29 +114,16 @@ public final class LookupService {
         context.sendMessage(senderName, request.createRefusal(status));
     }
 
-    /** Each key draws its own injected latency, as a read of the job does. */
-    private void sendResults(String senderName, List<KeyResult> results, long arrivalNanos) {
-        long nowNanos = context.getNanos();
-        Map<Long, List<KeyResult>> resultsByTick = new TreeMap<>();
+    private void sendResults(String senderName, List<KeyResult> results) {
         int answeredCount = 0;
+        long byteCount = 0;
         for (KeyResult result : results) {
-            resultsByTick
-                    .computeIfAbsent(scheduler.drawDueTick(arrivalNanos, nowNanos), tick -> new ArrayList<>())
-                    .add(result);
             answeredCount += result.status() == KeyStatus.OK ? 1 : 0;
+            byteCount += result.countBytes();
         }
         context.getMetrics().lookupKeys.increment(answeredCount);
         context.getMetrics().refusedLookupKeys.increment(results.size() - answeredCount);
-        resultsByTick.forEach((tick, dueResults) -> {
-            long byteCount =
-                    dueResults.stream().mapToLong(KeyResult::countBytes).sum();
-            quota.recordUsage(byteCount / BYTES_PER_READ, nowNanos);
-            delayedBytes += byteCount;
-            scheduler.addAction(tick, () -> {
-                delayedBytes -= byteCount;
-                context.sendMessage(senderName, new LookupResponse(dueResults));
-            });
-        });
-        scheduler.runDueActions();
+        quota.recordUsage(byteCount / BYTES_PER_READ, context.getNanos());
+        context.sendMessage(senderName, new LookupResponse(results));
     }
 }

@@ -123,18 +123,16 @@ final class KeyReadTask implements ReaderPool.Task {
             }
         }
         int answeredCount = hasInvalidatedShard() ? 0 : readKeyCount;
-        long responseBytes = answeredCount == 0 ? 0 : answerReads(answeredCount);
-        responder.addResultBytes(responseBytes - resultBytes);
+        answerReads(answeredCount);
+        responder.addResultBytes(-resultBytes);
         responder.refuseReads(recipient, Status.UNAVAILABLE, reads, answeredCount);
     }
 
-    /** Returns the bytes that the results take in their responses. */
-    private long answerReads(int answeredCount) {
-        ReadResponder.ResultBuffers buffers = responder.getBuffers(recipient);
+    private void answerReads(int answeredCount) {
+        int maxResponseBytes = context.getSettings().reads().responseBytes();
+        ByteWriter results = new ByteWriter(Math.min(cells.getSize(), maxResponseBytes) + answeredCount * Long.BYTES);
         ByteReader reader = new ByteReader(cells.getArray(), 0, cells.getSize());
         EntryCursor cursor = new EntryCursor();
-        long nowNanos = context.getNanos();
-        long responseBytes = 0;
         for (int index = 0; index < answeredCount; index++) {
             cursor.readCell(reader);
             if (LargeCells.isLarge(cursor.getCellLength())) {
@@ -142,12 +140,17 @@ final class KeyReadTask implements ReaderPool.Task {
                         recipient, reads.readIds[index], LargeCells.readCellLength(cells.getArray(), cursor));
                 continue;
             }
-            long dueTick = responder.drawDueTick(arrivalNanos, nowNanos);
-            responseBytes += buffers.addResult(
-                    dueTick, reads.readIds[index], cells.getArray(), cursor.getCellOffset(), cursor.getCellLength());
+            results.writeVarLong(reads.readIds[index]);
+            results.writeBytes(cells.getArray(), cursor.getCellOffset(), cursor.getCellLength());
+            if (results.getSize() >= maxResponseBytes) {
+                responder.sendResults(recipient, Status.OK, results);
+                results.truncate(0);
+            }
+        }
+        if (results.getSize() > 0) {
+            responder.sendResults(recipient, Status.OK, results);
         }
         context.getMetrics().readKeys.increment(answeredCount);
-        return responseBytes;
     }
 
     /** Reads each key alone, because the store's exception names no shard and only damaged shards may be discarded. */

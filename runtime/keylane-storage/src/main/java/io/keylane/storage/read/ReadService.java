@@ -6,7 +6,6 @@ import io.keylane.protocol.message.StorageMessage.OutboxResponse;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.Status;
-import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.read.ReadResponder.Recipient;
 import io.keylane.storage.read.ShardAvailability.Availability;
 import io.keylane.storage.replica.JobReplica;
@@ -20,26 +19,21 @@ import java.util.List;
  * Admits key reads, scans and outbox reads. A shard answers only from the floor or a later checkpoint. A request waits
  * briefly if the missing segments are committed here and only need to be applied; otherwise it is refused at once.
  *
- * <p>With injected latency, readers start and their results are collected on the ticks of the timing wheel, so that a
- * request causes no thread wake-up of its own.
- *
  * <p>Thread ownership: the main loop.
  */
 public final class ReadService {
     private record WaitingRequest(long queuedBytes, Runnable retry) {}
 
     private final StorageContext context;
-    private final ResponseScheduler scheduler;
     private final ReadResponder responder;
     private final ReaderPool readers;
     private final ArrayDeque<WaitingRequest> waitingRequests = new ArrayDeque<>();
     private boolean isTickRequested;
 
-    public ReadService(StorageContext context, ResponseScheduler scheduler) {
+    public ReadService(StorageContext context) {
         this.context = context;
-        this.scheduler = scheduler;
-        this.responder = new ReadResponder(context, scheduler);
-        this.readers = new ReaderPool(context, responder, this::sendFinishedResults);
+        this.responder = new ReadResponder(context);
+        this.readers = new ReaderPool(context, responder);
     }
 
     /** Frees the threads and buffers of a job that gets no more requests. */
@@ -77,7 +71,6 @@ public final class ReadService {
     }
 
     private void readOutboxes(String senderName, JobReplica job, ShardReplica shard, OutboxRequest request) {
-        long arrivalNanos = context.getNanos();
         OutboxPage page = OutboxPage.selectOldest(
                 shard,
                 request.afterEpoch(),
@@ -91,8 +84,7 @@ public final class ReadService {
             }
             OutboxResponse response = new OutboxResponse(
                     request.client(), request.requestId(), Status.OK, page.getThroughEpoch(), page.getOutboxes());
-            responder.sendPage(senderName, arrivalNanos, response, page.getRecordBytes());
-            scheduler.runDueActions();
+            context.sendMessage(senderName, response);
         });
     }
 
@@ -156,13 +148,10 @@ public final class ReadService {
         } else if (availability == Availability.APPLYING) {
             deferRequest(ScanTask.QUEUED_BYTES, () -> admitScan(senderName, shards, request, arrivalNanos));
         } else if (request.isPinned()) {
-            ScanTask task = new ScanTask(context, responder, job, senderName, request, arrivalNanos);
-            context.runTask(context.getCopyLoop(), task::readStore, () -> {
-                task.sendResults();
-                scheduler.runDueActions();
-            });
+            ScanTask task = new ScanTask(context, responder, job, senderName, request);
+            context.runTask(context.getCopyLoop(), task::readStore, task::sendResults);
         } else {
-            readers.addTask(new ScanTask(context, responder, job, senderName, request, arrivalNanos));
+            readers.addTask(new ScanTask(context, responder, job, senderName, request));
         }
     }
 
@@ -192,16 +181,14 @@ public final class ReadService {
     }
 
     private void startWork() {
-        if (!scheduler.isInjectingLatency()) {
-            readers.startFirstReader();
-        }
+        readers.startFirstReader();
         requestTick();
     }
 
     private void requestTick() {
         if (!isTickRequested && (readers.hasOpenTasks() || !waitingRequests.isEmpty())) {
             isTickRequested = true;
-            scheduler.runOnNextTick(() -> context.runUnlessClosed(this::handleTick));
+            context.schedule(context.getSettings().reads().tickNanos(), this::handleTick);
         }
     }
 
@@ -212,13 +199,7 @@ public final class ReadService {
             responder.addQueuedBytes(-waiting.queuedBytes);
             waiting.retry.run();
         }
-        readers.widenPool(!scheduler.isInjectingLatency());
-        readers.sendResults();
+        readers.widenPool();
         requestTick();
-    }
-
-    private void sendFinishedResults() {
-        readers.sendResults();
-        scheduler.runDueActions();
     }
 }

@@ -39,7 +39,6 @@ final class ReaderPool {
 
     private final StorageContext context;
     private final ReadResponder responder;
-    private final Runnable completionHandler;
     private final List<Reader> readers = new ArrayList<>();
     private final Queue<Task> queuedTasks = new ConcurrentLinkedQueue<>();
     private final Queue<Task> finishedTasks = new ConcurrentLinkedQueue<>();
@@ -50,14 +49,11 @@ final class ReaderPool {
     /** The ticks that have found tasks in the queue since a reader last took some. */
     private final AtomicInteger waitingTickCount = new AtomicInteger();
 
-    private volatile boolean isNotifying;
     private int openTaskCount;
 
-    /** {@code completionHandler} runs on the main loop when tasks have finished after {@link #startFirstReader}. */
-    ReaderPool(StorageContext context, ReadResponder responder, Runnable completionHandler) {
+    ReaderPool(StorageContext context, ReadResponder responder) {
         this.responder = responder;
         this.context = context;
-        this.completionHandler = completionHandler;
     }
 
     void addTask(Task task) {
@@ -78,15 +74,13 @@ final class ReaderPool {
 
     /** Reads now and reports finished tasks at once, which costs two thread wake-ups per call. */
     void startFirstReader() {
-        isNotifying = true;
         if (activeReaderCount.get() == 0) {
             startReaders(1);
         }
     }
 
-    /** Called on each tick. Unless {@code notifies}, finished tasks wait for the next {@link #sendResults}. */
-    void widenPool(boolean notifies) {
-        isNotifying = notifies;
+    /** Called on each tick. */
+    void widenPool() {
         int activeCount = activeReaderCount.get();
         int backlogBatchCount = queuedKeyCount.get() / getBatchKeyCount(2 * Math.max(1, activeCount));
         boolean isQueueStalled = !queuedTasks.isEmpty() && waitingTickCount.incrementAndGet() > MAX_WAITING_TICK_COUNT;
@@ -94,7 +88,8 @@ final class ReaderPool {
         startReaders(Math.max(minCount, Math.min(activeCount, backlogBatchCount)));
     }
 
-    void sendResults() {
+    private void sendResults() {
+        isNotificationPending.set(false);
         for (Task task = finishedTasks.poll(); task != null; task = finishedTasks.poll()) {
             openTaskCount--;
             task.sendResults();
@@ -163,14 +158,9 @@ final class ReaderPool {
         for (Task task : tasks) {
             task.readStore();
             finishedTasks.add(task);
-            if (isNotifying && isNotificationPending.compareAndSet(false, true)) {
-                context.runOnMainLoop(this::handleNotification);
+            if (isNotificationPending.compareAndSet(false, true)) {
+                context.runOnMainLoop(this::sendResults);
             }
         }
-    }
-
-    private void handleNotification() {
-        isNotificationPending.set(false);
-        completionHandler.run();
     }
 }

@@ -27,7 +27,6 @@ final class ScanTask implements ReaderPool.Task {
     private final @Nullable ShardSnapshot snapshot;
     private final String senderName;
     private final ScanRequest request;
-    private final long arrivalNanos;
     private final long generation;
     private final ByteWriter entries = new ByteWriter();
     private boolean isLast;
@@ -35,13 +34,7 @@ final class ScanTask implements ReaderPool.Task {
     private boolean isCorrupt;
     private long reservedBytes;
 
-    ScanTask(
-            StorageContext context,
-            ReadResponder responder,
-            JobReplica job,
-            String senderName,
-            ScanRequest request,
-            long arrivalNanos) {
+    ScanTask(StorageContext context, ReadResponder responder, JobReplica job, String senderName, ScanRequest request) {
         this.context = context;
         this.responder = responder;
         this.job = job;
@@ -49,7 +42,6 @@ final class ScanTask implements ReaderPool.Task {
         this.snapshot = request.isPinned() ? job.getPins().findSnapshot(request.floor(), request.shard()) : null;
         this.senderName = senderName;
         this.request = request;
-        this.arrivalNanos = arrivalNanos;
         this.generation = shard.getGeneration();
         responder.addQueuedBytes(QUEUED_BYTES);
     }
@@ -109,6 +101,6 @@ final class ScanTask implements ReaderPool.Task {
         context.getMetrics().scannedPages.increment();
         ScanResponse response =
                 new ScanResponse(request.client(), request.requestId(), Status.OK, entries.toByteArray(), isLast);
-        responder.sendPage(senderName, arrivalNanos, response, entries.getSize());
+        context.sendMessage(senderName, response);
     }
 }

@@ -12,7 +12,6 @@ import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
-import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.replica.ShardReplica.Link;
 import io.keylane.storage.runtime.StorageContext;
@@ -55,18 +54,16 @@ public final class SegmentStager {
     private final StorageContext context;
     private final JobReplica job;
     private final LogTrimmer trimmer;
-    private final ResponseScheduler scheduler;
     private final NavigableMap<CheckpointId, List<PendingRequest>> orphansByParent = new TreeMap<>();
     private final BitSet evictedShards = new BitSet();
     private long orphanBytes;
     private int orphanSegmentCount;
     private boolean isRetryScheduled;
 
-    public SegmentStager(StorageContext context, JobReplica job, LogTrimmer trimmer, ResponseScheduler scheduler) {
+    public SegmentStager(StorageContext context, JobReplica job, LogTrimmer trimmer) {
         this.context = context;
         this.job = job;
         this.trimmer = trimmer;
-        this.scheduler = scheduler;
     }
 
     public void handleRequest(String senderName, StageRequest request) {
@@ -317,10 +314,10 @@ public final class SegmentStager {
     }
 
     private void sendResponse(PendingRequest request, Status status, int[] durableShards) {
-        String senderName = request.senderName;
-        StageResponse response =
-                new StageResponse(request.client, request.requestId, request.batch.checkpoint(), status, durableShards);
-        scheduler.runAfterDelay(request.arrivalNanos, () -> context.sendMessage(senderName, response));
+        context.sendMessage(
+                request.senderName,
+                new StageResponse(
+                        request.client, request.requestId, request.batch.checkpoint(), status, durableShards));
     }
 
     /** Returns the entry count. A malformed segment must not reach the log, where each replay would fail on it. */

@@ -48,7 +48,7 @@ public record StorageSettings(
     public record Staging(long memoryBytes, long orphanBytes, long backlogBytes, long pinWaitNanos) {}
 
     /**
-     * @param tickNanos the resolution of injected latency; a client gets one read response per tick
+     * @param tickNanos the interval at which waiting requests are retried and further readers start
      * @param floorWaitNanos how long a read waits for committed segments to be applied
      * @param queuedBytes per job, for requests and results that have not been sent; beyond it, reads are refused
      * @param responseBytes the size at which a read response, scan page or outbox page ends

@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.StorageNode;
+import io.keylane.storage.latency.LatencyEnvironment;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.Disk;
@@ -54,6 +55,7 @@ public final class StorageHost extends Host {
     private int writesUntilCrash;
     private @Nullable Counter divergences;
     private @Nullable Counter importedShards;
+    private @Nullable LatencyEnvironment environment;
     private @Nullable StorageNode storageNode;
 
     StorageHost(TestCluster cluster, String name, String zone) {
@@ -76,8 +78,8 @@ public final class StorageHost extends Host {
 
     public void setLatency(String spec) {
         latency = LatencyProfile.parse(spec);
-        if (storageNode != null) {
-            storageNode.setLatencyProfile(latency);
+        if (environment != null) {
+            environment.setProfile(latency);
         }
     }
 
@@ -91,15 +93,15 @@ public final class StorageHost extends Host {
         MeterRegistry meters = new SimpleMeterRegistry();
         divergences = meters.counter("keylane.storage.scrub.divergences");
         importedShards = meters.counter("keylane.storage.imported.shards");
+        environment = new LatencyEnvironment(node, cluster.getConfiguration().storage(), latency);
         storageNode = new StorageNode(
-                node,
+                environment,
                 TestCluster.COORDINATOR_ENDPOINTS,
                 zone,
                 cluster.getConfiguration().storage(),
                 observeCalls(Disk.class, disk, (methodName, arguments) -> handleDiskCall(methodName)),
                 new ObservedStoreProvider(),
                 meters);
-        storageNode.setLatencyProfile(latency);
         node.getMainLoop().execute(storageNode::start);
     }
 

@@ -180,7 +180,7 @@ public final class ClusterDirectory {
     }
 
     /** Returns a modifiable copy. */
-    Map<String, String> readSettings(String nodeName) throws IOException {
+    public Map<String, String> readSettings(String nodeName) throws IOException {
         Properties properties = new Properties();
         try (Reader reader = Files.newBufferedReader(getConfigurationFile(nodeName))) {
             properties.load(reader);

@@ -69,6 +69,8 @@ final class ClusterPlan {
         int coreCount = Runtime.getRuntime().availableProcessors();
         settings.put("worker.threads", Integer.toString(1 + (coreCount - 1) / Math.max(1, spec.workerCount())));
         settings.put("storage.latency", spec.latency());
+        // "cluster set-latency" requires it.
+        settings.put("cluster.fault-injection", "true");
         settings.put("cluster.expected-workers", Integer.toString(spec.workerCount()));
         settings.put(
                 "cluster.expected-storage-nodes",
