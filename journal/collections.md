@@ -40,6 +40,21 @@ the engine instead reuses the record's earlier read, or makes one.
 `clear` writes one delete per entry. A range delete would be constant, but every store path (memtable, runs, merges,
 repair) would have to know it.
 
+## Ranges and seeks
+
+A view had one loaded range, a first scan started at the collection's start, and each scan read at least 128 entries. Four seeks per record
+into one large map therefore replaced that range four times: 160 s for 2.7 million records of 2,000 cards. A view now has any number of
+ranges. A scan starts at the requested key, reads 16 entries, and doubles only when it continues the same range.
+
+| Descending scans | Verdict |
+|---|---|
+| Reverse cursors for memtables, blocks, runs and their merge | Rejected: a second copy of each, and blocks share key prefixes, so they decode only forwards. |
+| A forward scan that keeps its last entries | Rejected: the latest entry of a large map would cost the whole map. |
+| Bisect the key space with forward scans | Rejected: eight probes of all runs per byte of a common prefix. |
+| Take a start key from the indexes, and merge forwards from there | Chosen (`TailScanner`). A first pass finds the page's start without loading values. |
+
+The deletes of `removeRange` are ordinary writes. Only `clear` can be a prefix in the hash cache.
+
 ## Memory
 
 Pages were at first outside the budget for pending records, so thousands of keys could each hold a large list. A page now

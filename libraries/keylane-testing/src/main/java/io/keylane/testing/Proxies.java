@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Implements the engine's interfaces dynamically, so that the harness need not list their methods. */
 final class Proxies {
     /** The default methods that the engine overrides. */
-    private static final Set<String> OVERRIDDEN_NAMES =
-            Set.of("getRestoredCleanupWatermark", "isEndOfInput", "isSpeculative", "countRecord", "runOutputStep");
+    private static final Set<String> OVERRIDDEN_NAMES = Set.of(
+            "getRestoredCleanupWatermark",
+            "isEndOfInput",
+            "isSpeculative",
+            "countRecord",
+            "runOutputStep",
+            "removeRange");
 
     private Proxies() {}
 

@@ -52,7 +52,7 @@ public final class PageReader {
             byte[] toKey,
             int maxEntryCount,
             StateClient.PageCallback callback) {
-        scanEntries(shard, floor, isPinned, fromKey, toKey, maxEntryCount, 0, callback);
+        scanEntries(shard, floor, isPinned, fromKey, toKey, maxEntryCount, 0, false, callback);
     }
 
     /** Reads one page that ends at {@code maxBytes}. */
@@ -64,11 +64,21 @@ public final class PageReader {
             byte[] toKey,
             int maxEntryCount,
             int maxBytes,
+            boolean isTail,
             StateClient.PageCallback callback) {
         submitRequest(new PageRequest(
                 shard,
                 requestId -> new StorageMessage.ScanRequest(
-                        context.client(), requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount, maxBytes),
+                        context.client(),
+                        requestId,
+                        shard,
+                        floor,
+                        isPinned,
+                        fromKey,
+                        toKey,
+                        maxEntryCount,
+                        maxBytes,
+                        isTail),
                 response -> {
                     var page = (StorageMessage.ScanResponse) response;
                     callback.handlePage(page.entries(), page.isLast());

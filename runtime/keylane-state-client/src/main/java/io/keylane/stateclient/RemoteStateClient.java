@@ -68,24 +68,20 @@ final class RemoteStateClient implements StateClient {
 
     @Override
     public void scanEntries(
-            int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
-        scanEntries(shard, floor, fromKey, toKey, maxEntryCount, 0, callback);
-    }
-
-    @Override
-    public void scanEntries(
             int shard,
             CheckpointId floor,
             byte[] fromKey,
             byte[] toKey,
             int maxEntryCount,
             int maxBytes,
+            boolean isTail,
             PageCallback callback) {
-        pageReader.scanEntries(shard, floor, false, fromKey, toKey, maxEntryCount, maxBytes, (entries, isLast) -> {
-            if (!isClosed) {
-                callback.handlePage(entries, isLast);
-            }
-        });
+        pageReader.scanEntries(
+                shard, floor, false, fromKey, toKey, maxEntryCount, maxBytes, isTail, (entries, isLast) -> {
+                    if (!isClosed) {
+                        callback.handlePage(entries, isLast);
+                    }
+                });
     }
 
     @Override

@@ -46,20 +46,21 @@ public interface StateClient {
     void setReadFloor(CheckpointId floor);
 
     /** Scans {@code [fromKey, toKey)} at {@code floor} or a later committed checkpoint. */
-    void scanEntries(
-            int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback);
-
-    /** Also ends the page with the entry that reaches {@code maxBytes}, unless that is 0 or the client has its own bound. */
     default void scanEntries(
+            int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
+        scanEntries(shard, floor, fromKey, toKey, maxEntryCount, 0, false, callback);
+    }
+
+    /** Has the parameters of {@code StorageMessage.ScanRequest}. */
+    void scanEntries(
             int shard,
             CheckpointId floor,
             byte[] fromKey,
             byte[] toKey,
             int maxEntryCount,
             int maxBytes,
-            PageCallback callback) {
-        scanEntries(shard, floor, fromKey, toKey, maxEntryCount, callback);
-    }
+            boolean isTail,
+            PageCallback callback);
 
     void close();
 }

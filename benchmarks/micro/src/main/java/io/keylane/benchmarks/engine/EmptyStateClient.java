@@ -24,7 +24,14 @@ final class EmptyStateClient implements StateClient {
 
     @Override
     public void scanEntries(
-            int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
+            int shard,
+            CheckpointId floor,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount,
+            int maxBytes,
+            boolean isTail,
+            PageCallback callback) {
         throw new UnsupportedOperationException("The benchmark has no timers");
     }
 

@@ -4,6 +4,7 @@ import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.ListState;
+import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
 import io.keylane.api.state.ValueState;
@@ -21,6 +22,11 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     void remove(ValueState<?> state);
 
     <M> void remove(MapState<M, ?> state, M mapKey);
+
+    /** Removes the entries of {@code range}. Each counts as a write of this record, and those that are not cached cost a scan. */
+    default <M> void removeRange(MapState<M, ?> state, MapRange<M> range) {
+        throw new UnsupportedOperationException(getClass().getName() + " does not implement removeRange");
+    }
 
     /** Adds {@code value} to the end of the list, without reading it. */
     <V> void append(ListState<V> state, V value);

@@ -3,6 +3,7 @@ package io.keylane.api.function;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
+import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
 import io.keylane.api.state.PageRequest;
@@ -34,7 +35,18 @@ public interface StateReader {
     /** Requests the first entries whose serialized keys are at least that of {@code fromMapKey}. */
     default <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPageFrom(
             MapState<M, V> state, M fromMapKey, int maxElementCount) {
-        return readPage(new PageRequest<>(state, state.getKeySerializer().toBytes(fromMapKey), maxElementCount));
+        return readPage(state, MapRange.atLeast(fromMapKey), maxElementCount);
+    }
+
+    /** Requests the first entries of {@code range}, in its order. */
+    default <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPage(
+            MapState<M, V> state, MapRange<M> range, int maxElementCount) {
+        return readPage(range.createRequest(state, state.getKeySerializer(), maxElementCount));
+    }
+
+    /** Requests all entries of {@code range}, in its order. They must fit into the heap. */
+    default <M, V> CollectionFuture<List<Map.Entry<M, V>>> readRange(MapState<M, V> state, MapRange<M> range) {
+        return readPage(state, range, Integer.MAX_VALUE).map(Page::elements);
     }
 
     /** Requests all elements, which must fit into the heap. */

@@ -37,21 +37,16 @@ record FragmentClient(boolean hasState, EventLoop loop, StateClient client) impl
 
     @Override
     public void scanEntries(
-            int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
-        scanEntries(shard, floor, fromKey, toKey, maxEntryCount, 0, callback);
-    }
-
-    @Override
-    public void scanEntries(
             int shard,
             CheckpointId floor,
             byte[] fromKey,
             byte[] toKey,
             int maxEntryCount,
             int maxBytes,
+            boolean isTail,
             PageCallback callback) {
         if (hasState) {
-            client.scanEntries(shard, floor, fromKey, toKey, maxEntryCount, maxBytes, callback);
+            client.scanEntries(shard, floor, fromKey, toKey, maxEntryCount, maxBytes, isTail, callback);
         } else {
             loop.execute(() -> callback.handlePage(new byte[0], true));
         }

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The {@link CollectionView}s of a task, whose loaded ranges share a byte budget.
@@ -24,7 +23,11 @@ import java.util.Objects;
  * <p>Thread ownership: the task's loop.
  */
 public final class CollectionCache {
-    private static final int MIN_SCAN_ENTRY_COUNT = 128;
+    private static final int MIN_SCAN_ENTRY_COUNT = 16;
+
+    /** A scan continues beyond the requested range, where later requests tend to end, so a narrow range must not make it large. */
+    private static final int FIRST_BOUNDED_SCAN_ENTRY_COUNT = 128;
+
     private static final int MAX_SCAN_ENTRY_COUNT = 16_384;
     private static final int PAGE_AVERAGE_WEIGHT = 64;
 
@@ -56,7 +59,7 @@ public final class CollectionCache {
     /** Indexed by the first byte of a storage key, which only state ids above 126 share. */
     private final boolean[] isTracked = new boolean[256];
 
-    private final ByteReader keyReader = new ByteReader(CollectionView.FIRST_KEY);
+    private final ByteReader keyReader = new ByteReader(KeyRange.FIRST_KEY);
     private CheckpointId completed;
 
     /** One checkpoint behind {@code completed}, so that a scan need not wait until a replica has applied that. */
@@ -107,13 +110,13 @@ public final class CollectionCache {
      * Starts to load a collection of which nothing is known, if the {@link ScanBudget} allows that. Returns the expected size of
      * its first scan, or 0 if it is loaded.
      */
-    public long prefetchEntries(CollectionId id, int entryCount) {
+    long prefetchEntries(CollectionId id, KeyRange range, boolean isDescending, int entryCount) {
         CollectionView view = getView(id);
         if (view.isLoaded()) {
             return 0;
         }
         if (scanBudget.hasFreeBytes()) {
-            startScan(view, CollectionView.FIRST_KEY, entryCount, 0);
+            startScan(view, range, isDescending, entryCount, 0);
         } else {
             removeIfUnused(view);
         }
@@ -151,49 +154,54 @@ public final class CollectionCache {
     }
 
     /**
-     * Loads entries from {@code key} on, which is outside the loaded range. No scan may be outstanding.
+     * Loads entries from where a reader of {@code range} starts, which is not loaded. No scan may be outstanding.
      *
      * @param knownPageBytes the size of an earlier page of the collection, or 0
      */
-    void startScan(CollectionView view, byte[] key, int entryCount, int knownPageBytes) {
-        boolean isSequential = Arrays.equals(key, view.getToKey());
-        if (!isSequential || view.getByteCount() > getMaxViewBytes() / 2) {
-            loadedBytes -= view.getByteCount();
-            view.resetRange(key);
-            loadedBytes += view.getByteCount();
+    void startScan(CollectionView view, KeyRange range, boolean isDescending, int entryCount, int knownPageBytes) {
+        int previousEntryCount =
+                view.ranges.getPreviousScanEntryCount(view.ranges.getGap(range, isDescending), isDescending);
+        boolean isSequential = previousEntryCount > 0;
+        if (view.getByteCount() > getMaxViewBytes() / 2) {
+            changeView(view, view::unloadEntries);
         }
-        int grownCount = isSequential ? 2 * view.scanEntryCount : MIN_SCAN_ENTRY_COUNT;
-        view.scanEntryCount = Math.min(MAX_SCAN_ENTRY_COUNT, Math.max(grownCount, entryCount));
+        int neededCount =
+                range.hasFarBound(isDescending) ? Math.min(entryCount, FIRST_BOUNDED_SCAN_ENTRY_COUNT) : entryCount;
+        int grownCount = Math.max(MIN_SCAN_ENTRY_COUNT, 2 * previousEntryCount);
         long expectedBytes = Math.max(
                 FIRST_SCAN_FACTOR * scaledAveragePageBytes / PAGE_AVERAGE_WEIGHT,
                 NEXT_SCAN_FACTOR * (long) Math.max(knownPageBytes, isSequential ? view.pageBytes : 0));
         int maxBytes = (int) Math.max(MIN_SCAN_BYTES, Math.min(MAX_SCAN_BYTES, expectedBytes));
-        int maxEntryCount = Math.min(view.scanEntryCount, maxBytes / SCAN_BYTES_PER_ENTRY);
+        int maxEntryCount = Math.min(Math.max(grownCount, neededCount), maxBytes / SCAN_BYTES_PER_ENTRY);
         // A page has at least one entry, however large that is.
         long reservedBytes =
                 Math.max(maxBytes, knownPageBytes) + (long) maxEntryCount * CollectionView.ENTRY_OVERHEAD_BYTES;
-        sendScan(view, maxEntryCount, maxBytes, reservedBytes);
+        sendScan(view, view.ranges.getGap(range, isDescending), isDescending, maxEntryCount, maxBytes, reservedBytes);
     }
 
     /** Extends the loaded range of a {@link StoredQueue}, which has its own budget. No scan may be outstanding. */
     void scanNextPage(CollectionView view, int entryCount) {
-        sendScan(view, entryCount, 0, 0);
+        sendScan(view, new KeyRange(view.ranges.getLoadedPrefixEnd(), KeyRange.END_KEY), false, entryCount, 0, 0);
     }
 
-    private void sendScan(CollectionView view, int entryCount, int maxBytes, long reservedBytes) {
+    private void sendScan(
+            CollectionView view, KeyRange gap, boolean isDescending, int entryCount, int maxBytes, long reservedBytes) {
         scanBudget.addScanBytes(reservedBytes);
         view.isScanning = true;
+        KeyRange storageKeys = gap.addPrefix(view.id.prefix);
         client.scanEntries(
                 view.id.shard,
                 floor,
-                StorageKeys.concatenate(view.id.prefix, Objects.requireNonNull(view.getToKey())),
-                StorageKeys.getPrefixEnd(view.id.prefix),
+                storageKeys.fromKey(),
+                storageKeys.toKey(),
                 entryCount,
                 maxBytes,
+                isDescending,
                 (page, isLast) -> {
                     scanBudget.addScanBytes(-reservedBytes);
                     view.isPageOversized = page.length > 2 * reservedBytes;
-                    handlePage(view, page, isLast);
+                    changeView(view, () -> view.addPage(gap, isDescending, entryCount, page, isLast));
+                    handlePage(view, page);
                     scanBudget.admitWaiters();
                 });
     }
@@ -205,14 +213,13 @@ public final class CollectionCache {
         loadedBytes += view.getByteCount();
     }
 
-    private void handlePage(CollectionView view, byte[] page, boolean isLast) {
+    private void handlePage(CollectionView view, byte[] page) {
         view.isScanning = false;
         view.pageBytes = page.length;
         view.scannedBytes += page.length;
         if (view.changeListener == null) {
             scaledAveragePageBytes += page.length - scaledAveragePageBytes / PAGE_AVERAGE_WEIGHT;
         }
-        changeView(view, () -> view.addPage(page, isLast));
         if (!view.isQueued && view.changeListener == null) {
             view.isQueued = true;
             evictionQueue.addLast(view);
@@ -255,14 +262,14 @@ public final class CollectionCache {
             }
             view.isQueued = false;
             if (!view.isScanning) {
-                changeView(view, () -> view.resetRange(null));
+                changeView(view, view::unloadEntries);
                 removeIfUnused(view);
             }
         }
     }
 
     private void removeIfUnused(CollectionView view) {
-        if (!view.isLoaded() && !view.hasRecentWrites()) {
+        if (!view.isLoaded() && !view.hasRecentWrites() && view.changeListener == null) {
             // An unloaded view may still be in the eviction queue when a new one has replaced it.
             views.remove(view.id, view);
         }

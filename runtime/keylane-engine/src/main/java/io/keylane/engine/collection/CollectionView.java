@@ -1,9 +1,9 @@
 package io.keylane.engine.collection;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.state.PageRequest;
 import io.keylane.protocol.format.EntryCursor;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +15,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants:
  *
  * <ul>
- *   <li>{@code entries} is the current content of the loaded range, apart from entries that are expired at {@code
+ *   <li>{@code entries} is the current content of the loaded ranges, apart from entries that are expired at {@code
  *       droppedExpiry}.
  *   <li>{@code recentWrites} has each write after the floor of the outstanding scan and of any later scan, apart from
  *       those that precede a recorded clearing.
- *   <li>The loaded range does not change while a scan is outstanding, so its page is adjacent.
+ *   <li>The loaded ranges do not change while a scan is outstanding, so its page overlaps none.
  * </ul>
  */
 public final class CollectionView {
-    static final byte[] FIRST_KEY = {};
-
     /** The heap size of a view with its maps and its position in the cache. */
     private static final int VIEW_OVERHEAD_BYTES = 320;
 
@@ -38,6 +36,8 @@ public final class CollectionView {
     final CollectionId id;
     final TreeMap<byte[], Cell> entries = new TreeMap<>(Arrays::compareUnsigned);
 
+    final LoadedRanges ranges = new LoadedRanges();
+
     boolean isScanning;
 
     /** Whether the view is in the cache's eviction queue. */
@@ -47,9 +47,6 @@ public final class CollectionView {
 
     /** The highest expiry time of the entries that readers have dropped from the loaded range. */
     long droppedExpiry = Long.MIN_VALUE;
-
-    /** The size of the last scan. It doubles while a reader goes through the collection. */
-    int scanEntryCount;
 
     /** The size of the last page, and whether it was far above what its scan had reserved. */
     int pageBytes;
@@ -69,12 +66,6 @@ public final class CollectionView {
 
     private final TreeMap<byte[], Write> recentWrites = new TreeMap<>(Arrays::compareUnsigned);
 
-    /** Null if nothing is loaded. */
-    private byte @Nullable [] fromKey;
-
-    /** The key after the loaded range; null if the range reaches the end of the collection. */
-    private byte @Nullable [] toKey;
-
     private long entryBytes;
 
     /** The epoch of a clearing that a scan may lack. Until it is released, {@code recentWrites} is the whole collection. */
@@ -85,53 +76,44 @@ public final class CollectionView {
     }
 
     boolean isLoaded() {
-        return fromKey != null;
-    }
-
-    /** Returns whether {@code key} is in the loaded range, or at its end. */
-    boolean reachesKey(byte[] key) {
-        return fromKey != null
-                && Arrays.compareUnsigned(fromKey, key) <= 0
-                && (toKey == null || Arrays.compareUnsigned(key, toKey) <= 0);
-    }
-
-    byte @Nullable [] getToKey() {
-        return toKey;
+        return isScanning || !ranges.isEmpty();
     }
 
     long getByteCount() {
-        return fromKey == null ? 0 : VIEW_OVERHEAD_BYTES + id.prefix.length + entryBytes;
+        return ranges.isEmpty() ? 0 : VIEW_OVERHEAD_BYTES + id.prefix.length + ranges.getByteCount() + entryBytes;
     }
 
-    /** Makes the loaded range empty at {@code key}, or unloads the view if it is null. */
-    void resetRange(byte @Nullable [] key) {
+    void unloadEntries() {
         entries.clear();
         droppedExpiry = Long.MIN_VALUE;
         entryBytes = 0;
-        fromKey = key;
-        toKey = key;
+        ranges.truncateRanges(KeyRange.FIRST_KEY);
     }
 
-    /** Extends the loaded range by a scan page. */
-    void addPage(byte[] page, boolean isLast) {
-        byte[] pageFromKey = Objects.requireNonNull(toKey);
+    /** Loads the first or last page of {@code gap}, which a scan for {@code scanEntryCount} entries has returned. */
+    void addPage(KeyRange gap, boolean isDescending, int scanEntryCount, byte[] page, boolean isLast) {
         boolean isCleared = clearEpoch != NO_EPOCH;
-        byte[] key = pageFromKey;
+        byte[] farthestKey = null;
         EntryCursor cursor = new EntryCursor();
         for (ByteReader reader = new ByteReader(page); !isCleared && reader.getRemainingBytes() > 0; ) {
             cursor.readEntry(reader);
-            key = Arrays.copyOfRange(page, cursor.getKeyOffset() + id.prefix.length, cursor.getCellOffset());
+            byte[] key = Arrays.copyOfRange(page, cursor.getKeyOffset() + id.prefix.length, cursor.getCellOffset());
             setEntry(key, Cell.copyCell(page, cursor));
+            farthestKey = isDescending && farthestKey != null ? farthestKey : key;
         }
-        // Appending a zero byte gives the next possible key.
-        toKey = isLast || isCleared ? null : Arrays.copyOf(key, key.length + 1);
-        (toKey == null ? recentWrites.tailMap(pageFromKey) : recentWrites.subMap(pageFromKey, toKey))
-                .forEach((writtenKey, write) -> setEntry(writtenKey, write.cell()));
+        KeyRange added = gap;
+        if (!isLast && farthestKey != null) {
+            added = isDescending
+                    ? new KeyRange(farthestKey, gap.toKey())
+                    : new KeyRange(gap.fromKey(), PageRequest.computeNextKey(farthestKey));
+        }
+        ranges.addRange(added, scanEntryCount);
+        added.selectEntries(recentWrites).forEach((writtenKey, write) -> setEntry(writtenKey, write.cell()));
     }
 
     void recordWrite(byte[] key, @Nullable Cell cell, long epoch) {
         recentWrites.put(key, new Write(cell, epoch));
-        if (reachesKey(key) && !Arrays.equals(key, toKey)) {
+        if (ranges.containsKey(key)) {
             setEntry(key, cell);
         }
     }
@@ -158,8 +140,8 @@ public final class CollectionView {
     /** Unloads the last entries, except for the first one. */
     void trimEntries(long maxBytes) {
         while (!isScanning && entryBytes > maxBytes && entries.size() > 1) {
-            toKey = entries.lastKey();
-            setEntry(toKey, null);
+            ranges.truncateRanges(entries.lastKey());
+            setEntry(entries.lastKey(), null);
         }
     }
 

@@ -3,9 +3,10 @@ package io.keylane.engine.collection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 
 /**
- * Visits the live entries of a collection in order, over as many scans as that takes. The collection must not change
+ * Visits the live entries of a range in either order, over as many scans as that takes. The collection must not change
  * meanwhile, so the caller must own its key.
  */
 public final class RangeReader {
@@ -18,7 +19,8 @@ public final class RangeReader {
     private final CollectionCache cache;
     private final CollectionId id;
     private final Visitor visitor;
-    private byte[] nextKey;
+    private final boolean isDescending;
+    private KeyRange unvisitedRange;
     private int neededCount;
 
     /** The size of the last page that this reader has waited for. */
@@ -26,12 +28,24 @@ public final class RangeReader {
 
     private record Visit(long watermark, ScanBudget.Reservation reservation, Runnable onComplete) {}
 
-    public RangeReader(CollectionCache cache, CollectionId id, byte[] fromKey, int neededCount, Visitor visitor) {
+    public RangeReader(
+            CollectionCache cache,
+            CollectionId id,
+            KeyRange range,
+            boolean isDescending,
+            int neededCount,
+            Visitor visitor) {
         this.cache = cache;
         this.id = id;
-        this.nextKey = fromKey;
-        this.neededCount = neededCount;
+        this.unvisitedRange = range;
+        this.isDescending = isDescending;
+        this.neededCount = range.isEmpty() ? 0 : neededCount;
         this.visitor = visitor;
+    }
+
+    /** Returns the result of {@link CollectionCache#prefetchEntries}. The caller need not own the key. */
+    public long prefetchEntries() {
+        return neededCount == 0 ? 0 : cache.prefetchEntries(id, unvisitedRange, isDescending, neededCount);
     }
 
     /**
@@ -48,15 +62,16 @@ public final class RangeReader {
         long watermark = visit.watermark();
         CollectionView view = cache.getView(id);
         if (view.droppedExpiry > watermark && !view.isScanning) {
-            cache.changeView(view, () -> view.resetRange(null));
+            cache.changeView(view, view::unloadEntries);
         }
         if (!view.isScanning && !hasReservedPage && !visit.reservation().isAdmitted()) {
             return awaitAdmission(visit);
         }
         visit.reservation().addScannedBytes(view.scannedBytes);
         view.scannedBytes = 0;
-        if (view.droppedExpiry <= watermark && view.reachesKey(nextKey)) {
-            visitLoadedEntries(view, watermark);
+        KeyRange loaded = view.ranges.findLoadedPart(unvisitedRange, isDescending);
+        if (view.droppedExpiry <= watermark && loaded != null) {
+            visitLoadedEntries(view, loaded, watermark);
         }
         if (neededCount == 0) {
             view.wasRead = true;
@@ -66,12 +81,7 @@ public final class RangeReader {
             if (!visit.reservation().isAdmitted()) {
                 return awaitAdmission(visit);
             }
-            // Most collections fit into a first page, after which no read of them needs storage.
-            cache.startScan(
-                    view,
-                    view.isLoaded() || pageBytes > 0 ? nextKey : CollectionView.FIRST_KEY,
-                    neededCount,
-                    pageBytes);
+            cache.startScan(view, unvisitedRange, isDescending, neededCount, pageBytes);
         }
         view.scanListener = () -> {
             pageBytes = view.pageBytes;
@@ -91,11 +101,11 @@ public final class RangeReader {
         }
     }
 
-    private void visitLoadedEntries(CollectionView view, long watermark) {
+    private void visitLoadedEntries(CollectionView view, KeyRange loaded, long watermark) {
         List<byte[]> expiredKeys = new ArrayList<>();
         long maxExpiry = view.droppedExpiry;
-        for (Map.Entry<byte[], Cell> entry :
-                (nextKey.length == 0 ? view.entries : view.entries.tailMap(nextKey)).entrySet()) {
+        NavigableMap<byte[], Cell> entries = loaded.selectEntries(view.entries);
+        for (Map.Entry<byte[], Cell> entry : (isDescending ? entries.descendingMap() : entries).entrySet()) {
             if (!entry.getValue().isLive(watermark)) {
                 expiredKeys.add(entry.getKey());
                 maxExpiry = Math.max(maxExpiry, entry.getValue().expiry());
@@ -111,11 +121,11 @@ public final class RangeReader {
             view.droppedExpiry = maxExpiry;
             cache.changeView(view, () -> expiredKeys.forEach(key -> view.setEntry(key, null)));
         }
-        byte[] toKey = view.getToKey();
-        if (toKey == null) {
+        unvisitedRange = isDescending
+                ? new KeyRange(unvisitedRange.fromKey(), loaded.fromKey())
+                : new KeyRange(loaded.toKey(), unvisitedRange.toKey());
+        if (unvisitedRange.isEmpty()) {
             neededCount = 0;
-        } else {
-            nextKey = toKey;
         }
     }
 }

@@ -20,16 +20,13 @@ public final class StoredQueue {
         this.budgetBytes = budgetBytes;
         view = cache.getView(new CollectionId(shard, prefix));
         view.changeListener = onChange;
-        cache.changeView(view, () -> view.resetRange(CollectionView.FIRST_KEY));
         cache.scanNextPage(view, FIRST_SCAN_ENTRY_COUNT);
     }
 
     /** Returns the first key, or null if there is none or it is not loaded yet. */
     public byte @Nullable [] peekKey() {
         cache.changeView(view, () -> view.trimEntries(budgetBytes));
-        if (!view.isScanning
-                && view.getToKey() != null
-                && (view.entries.isEmpty() || view.getByteCount() < budgetBytes / 4)) {
+        if (!view.isScanning && !isFullyLoaded() && (view.entries.isEmpty() || view.getByteCount() < budgetBytes / 4)) {
             cache.scanNextPage(view, SCAN_ENTRY_COUNT);
         }
         return view.entries.isEmpty() ? null : view.entries.firstKey();
@@ -41,6 +38,10 @@ public final class StoredQueue {
 
     /** Returns whether all keys were taken. */
     public boolean isExhausted() {
-        return view.entries.isEmpty() && view.getToKey() == null;
+        return view.entries.isEmpty() && isFullyLoaded();
+    }
+
+    private boolean isFullyLoaded() {
+        return view.ranges.getLoadedPrefixEnd() == KeyRange.END_KEY;
     }
 }

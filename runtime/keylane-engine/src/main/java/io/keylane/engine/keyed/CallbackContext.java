@@ -17,14 +17,17 @@ import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.ListState;
+import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
+import io.keylane.engine.collection.KeyRange;
 import io.keylane.engine.keyed.KeyedOperator.BoundState;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.format.Entries;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The context that a callback receives. It collects the callback's effects in a {@link WriteSet}. */
 final class CallbackContext extends RequestReader implements KeyContext<Object> {
@@ -91,11 +94,23 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         writeStateKey(state);
         byte[] prefix = keyWriter.toByteArray();
         if (!getWriteSet().isCleared(prefix)) {
-            getDeferredWork()
-                    .addClear(new PendingClear(
-                            services, getDeferredWork().getReservation(), getWriteSet(), getInvocation(), prefix));
+            deferDeletes(prefix, null);
         }
         getWriteSet().clearCollection(prefix);
+    }
+
+    @Override
+    public <M> void removeRange(MapState<M, ?> state, MapRange<M> range) {
+        KeyRange keys = KeyRange.fromRequest(createRequest(state, range, 1));
+        writeStateKey(state);
+        byte[] prefix = keyWriter.toByteArray();
+        deferDeletes(prefix, keys);
+        getWriteSet().removeRange(keys.addPrefix(prefix));
+    }
+
+    private void deferDeletes(byte[] prefix, @Nullable KeyRange range) {
+        DeferredWork work = getDeferredWork();
+        work.addClear(new PendingClear(services, work.getReservation(), getWriteSet(), getInvocation(), prefix, range));
     }
 
     @Override

@@ -14,13 +14,17 @@ import io.keylane.engine.collection.Cell;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.collection.CollectionId;
 import io.keylane.engine.collection.CollectionView;
+import io.keylane.engine.collection.KeyRange;
 import io.keylane.engine.collection.RangeReader;
 import io.keylane.engine.collection.ScanBudget;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,10 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     private final CollectionState<V, E> state;
     private final Serializer<V> serializer;
     private final PageRequest<E> request;
+    private final byte[] prefix;
+
+    /** The ranges of storage keys that the invocation removed before the request. */
+    private final List<KeyRange> removedRanges;
 
     /** One more than the page holds, which shows whether it is the last. */
     private final int neededCount;
@@ -82,13 +90,15 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         neededCount = (int) Math.min(Integer.MAX_VALUE, request.maxElementCount() + 1L);
         boolean isCleared = writeSet != null && writeSet.isCleared(prefix);
         CollectionId id = new CollectionId(invocation.key.shard, prefix);
-        storedEntries =
-                new RangeReader(collections, id, request.fromKey(), isCleared ? 0 : neededCount, this::addStoredEntry);
-        if (!isCleared) {
-            chargeBytes(collections.prefetchEntries(id, neededCount));
-        }
+        this.prefix = prefix;
+        removedRanges = writeSet == null ? List.of() : writeSet.getRemovedRanges();
+        KeyRange range = KeyRange.fromRequest(request);
+        storedEntries = new RangeReader(
+                collections, id, range, request.isDescending(), isCleared ? 0 : neededCount, this::addStoredEntry);
+        chargeBytes(storedEntries.prefetchEntries());
         if (writeSet != null) {
-            copyOwnWrites(writeSet, prefix);
+            NavigableMap<byte[], byte[]> cells = writeSet.findCells(range.addPrefix(prefix));
+            copyOwnWrites(request.isDescending() ? cells.descendingMap() : cells);
         }
     }
 
@@ -104,7 +114,8 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
                     entries.add(Map.entry(key, cell));
                 }
             });
-            entries.sort(Map.Entry.comparingByKey(Arrays::compareUnsigned));
+            Comparator<byte[]> order = Arrays::compareUnsigned;
+            entries.sort(Map.Entry.comparingByKey(request.isDescending() ? order.reversed() : order));
         }
         isComplete = true;
         return true;
@@ -166,7 +177,9 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     }
 
     private int addStoredEntry(byte[] key, Cell cell) {
-        if (!ownWrites.containsKey(key)) {
+        boolean isRemoved =
+                !removedRanges.isEmpty() && WriteSet.isRemoved(removedRanges, StorageKeys.concatenate(prefix, key));
+        if (!isRemoved && !ownWrites.containsKey(key)) {
             entries.add(Map.entry(key, cell));
             int byteCount = CollectionView.getByteCount(key, cell);
             entryBytes += byteCount;
@@ -181,11 +194,10 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     }
 
     /** Writes after the last needed entry cannot change the page. */
-    private void copyOwnWrites(WriteSet writeSet, byte[] prefix) {
+    private void copyOwnWrites(Map<byte[], byte[]> cells) {
         int liveCount = 0;
         EntryCursor cursor = new EntryCursor();
-        for (Map.Entry<byte[], byte[]> write :
-                writeSet.findCells(prefix, request.fromKey()).entrySet()) {
+        for (Map.Entry<byte[], byte[]> write : cells.entrySet()) {
             cursor.readCell(new ByteReader(write.getValue()));
             boolean isLive = cursor.isLive(invocation.expiryWatermark);
             ownWrites.put(

@@ -1,12 +1,15 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.engine.collection.CollectionId;
+import io.keylane.engine.collection.KeyRange;
 import io.keylane.engine.collection.RangeReader;
 import io.keylane.engine.collection.ScanBudget;
 import io.keylane.protocol.format.StorageKeys;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the stored entries of a collection, after the last callback. Segments hold only deletes of single entries, so
+ * Deletes the stored entries of a collection or of a range, after the last callback. Segments hold only deletes of single entries, so
  * it must find their keys.
  */
 final class PendingClear {
@@ -14,25 +17,36 @@ final class PendingClear {
     private final WriteSet writeSet;
     private final FunctionServices services;
     private final Invocation invocation;
-    private final StoredDeletes deletes;
+    private final byte[] prefix;
+
+    /** Null for a range, whose deletes the caches must keep one by one, like any other write. */
+    private final @Nullable StoredDeletes deletes;
+
     private final RangeReader reader;
 
-    /** Starts to prefetch. */
+    /** Starts to prefetch. {@code range} is null for the whole collection. */
     PendingClear(
             FunctionServices services,
             ScanBudget.Reservation reservation,
             WriteSet writeSet,
             Invocation invocation,
-            byte[] prefix) {
+            byte[] prefix,
+            @Nullable KeyRange range) {
+        this.prefix = prefix;
         this.reservation = reservation;
         this.writeSet = writeSet;
         this.services = services;
         this.invocation = invocation;
-        deletes = writeSet.createStoredDeletes(prefix);
+        deletes = range == null ? writeSet.createStoredDeletes(prefix) : null;
         CollectionId id = new CollectionId(invocation.key.shard, prefix);
         reader = new RangeReader(
-                services.collections, id, new byte[0], Integer.MAX_VALUE, (key, cell) -> addDelete(key));
-        services.collections.prefetchEntries(id, Integer.MAX_VALUE);
+                services.collections,
+                id,
+                Objects.requireNonNullElse(range, KeyRange.ALL),
+                false,
+                Integer.MAX_VALUE,
+                (key, cell) -> addDelete(key));
+        reader.prefetchEntries();
     }
 
     /**
@@ -40,11 +54,17 @@ final class PendingClear {
      * exceed a limit, which stays exceeded, so that the checks after the last callback throw.
      */
     boolean writeDeletes(long watermark, Runnable onComplete) {
-        return reader.readEntries(watermark, reservation, onComplete);
+        return (deletes == null && writeSet.isCleared(prefix))
+                || reader.readEntries(watermark, reservation, onComplete);
     }
 
     private int addDelete(byte[] key) {
-        reservation.addBytes(writeSet.addStoredDelete(deletes, StorageKeys.concatenate(deletes.prefix, key)));
+        byte[] storageKey = StorageKeys.concatenate(prefix, key);
+        if (deletes != null) {
+            reservation.addBytes(writeSet.addStoredDelete(deletes, storageKey));
+        } else if (!writeSet.tryAddRangeDelete(storageKey, services.budget)) {
+            return 0;
+        }
         boolean mayGrow = writeSet.getStoredDeleteBytes() <= services.budget.getMaxWriteBytes()
                 && writeSet.tryReserveMemory(services.largeRecords, invocation);
         return mayGrow ? Integer.MAX_VALUE : 0;

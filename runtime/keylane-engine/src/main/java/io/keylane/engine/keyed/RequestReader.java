@@ -7,6 +7,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
+import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
 import io.keylane.api.state.PageRequest;
@@ -53,15 +54,15 @@ class RequestReader implements StateReader {
     }
 
     @Override
-    public final <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPageFrom(
-            MapState<M, V> state, M fromMapKey, int maxElementCount) {
-        byte[] fromKey = getInvocation()
-                .key
-                .operator
-                .getBoundState(state)
-                .getMapKeySerializer()
-                .toBytes(fromMapKey);
-        return readPage(new PageRequest<>(state, fromKey, maxElementCount));
+    public final <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPage(
+            MapState<M, V> state, MapRange<M> range, int maxElementCount) {
+        return readPage(createRequest(state, range, maxElementCount));
+    }
+
+    final <M, V> PageRequest<Map.Entry<M, V>> createRequest(
+            MapState<M, V> state, MapRange<M> range, int maxElementCount) {
+        return range.createRequest(
+                state, getInvocation().key.operator.getBoundState(state).getMapKeySerializer(), maxElementCount);
     }
 
     @Override

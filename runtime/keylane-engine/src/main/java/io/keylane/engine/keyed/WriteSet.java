@@ -2,19 +2,19 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.collection.KeyRange;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.timer.TimerChanges;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
-import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +55,9 @@ final class WriteSet {
 
     /** The prefixes of the collections whose stored entries are hidden, until {@link PendingClear} deletes them. */
     private List<byte[]> clearedPrefixes = List.of();
+
+    /** The same for ranges of storage keys. */
+    private List<KeyRange> removedRanges = List.of();
 
     /** The result of {@link #getStateBytes} after overwritten entries were last removed. */
     private int deduplicatedBytes;
@@ -134,12 +137,12 @@ final class WriteSet {
     /** Returns the last cell that was written for {@code key}, or null. */
     byte @Nullable [] findCell(byte[] key) {
         byte[] cell = entryCount == 0 ? null : indexCells().get(key);
-        return cell == null && isCleared(key) ? ABSENT_CELL : cell;
+        return cell == null && (isCleared(key) || isRemoved(removedRanges, key)) ? ABSENT_CELL : cell;
     }
 
-    /** Returns the cells that were written to a collection, from the entry key {@code fromKey} on, by storage key. */
-    SortedMap<byte[], byte[]> findCells(byte[] prefix, byte[] fromKey) {
-        return indexCells().subMap(StorageKeys.concatenate(prefix, fromKey), StorageKeys.getPrefixEnd(prefix));
+    /** Returns the cells that were written to {@code storageKeys}. */
+    NavigableMap<byte[], byte[]> findCells(KeyRange storageKeys) {
+        return storageKeys.selectEntries(indexCells());
     }
 
     /** Returns whether {@code key} starts with the prefix of a cleared collection. */
@@ -155,11 +158,35 @@ final class WriteSet {
 
     /** Deletes the entries that were written to a collection, and hides its stored ones. */
     void clearCollection(byte[] prefix) {
-        findCells(prefix, new byte[0]).keySet().forEach(this::addDelete);
+        findCells(KeyRange.ALL.addPrefix(prefix)).keySet().forEach(this::addDelete);
         if (!isCleared(prefix)) {
             clearedPrefixes =
                     Stream.concat(clearedPrefixes.stream(), Stream.of(prefix)).toList();
         }
+    }
+
+    /** Deletes the entries that were written to {@code storageKeys}, and hides its stored ones. */
+    void removeRange(KeyRange storageKeys) {
+        findCells(storageKeys).keySet().forEach(this::addDelete);
+        removedRanges =
+                Stream.concat(removedRanges.stream(), Stream.of(storageKeys)).toList();
+    }
+
+    /** Returns an immutable list. */
+    List<KeyRange> getRemovedRanges() {
+        return removedRanges;
+    }
+
+    static boolean isRemoved(List<KeyRange> ranges, byte[] storageKey) {
+        return !ranges.isEmpty() && ranges.stream().anyMatch(range -> range.containsKey(storageKey));
+    }
+
+    /** Follows the last callback. Deletes {@code key} unless the invocation has written it. After false, {@link #checkSize} throws. */
+    boolean tryAddRangeDelete(byte[] key, EffectBudget budget) {
+        if (!indexCells().containsKey(key)) {
+            addDelete(key);
+        }
+        return indexCells().size() <= budget.getMaxWriteCount(true);
     }
 
     StoredDeletes createStoredDeletes(byte[] prefix) {
@@ -220,6 +247,7 @@ final class WriteSet {
             indexedChunkIndex = 0;
             indexedBytes = 0;
             clearedPrefixes = List.of();
+            removedRanges = List.of();
         }
     }
 
@@ -285,7 +313,7 @@ final class WriteSet {
         entryChunks.add(lastChunk);
     }
 
-    private SortedMap<byte[], byte[]> indexCells() {
+    private NavigableMap<byte[], byte[]> indexCells() {
         if (cellsByKey == null) {
             cellsByKey = new TreeMap<>(Arrays::compareUnsigned);
         }

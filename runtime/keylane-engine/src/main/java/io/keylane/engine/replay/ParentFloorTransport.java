@@ -49,7 +49,8 @@ public final class ParentFloorTransport implements Transport {
                             scan.fromKey(),
                             scan.toKey(),
                             scan.maxEntryCount(),
-                            scan.maxBytes()));
+                            scan.maxBytes(),
+                            scan.isTail()));
         } else {
             transport.sendMessage(nodeName, message);
         }

@@ -116,6 +116,8 @@ class LargeSegmentTest {
                 byte[] fromKey,
                 byte[] toKey,
                 int maxEntryCount,
+                int maxBytes,
+                boolean isTail,
                 PageCallback callback) {}
 
         @Override

@@ -10,6 +10,7 @@ import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.ListState;
+import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
 import io.keylane.api.state.PageRequest;
@@ -69,7 +70,7 @@ final class CollectionProgram {
     /** {@code nextPages} receives the request that follows each page, when that page is used. */
     StateFuture<String> requestRead(StateReader reader, RandomGenerator random, List<PageRequest<?>> nextPages) {
         int pageSize = chooseOne(random, 1, 2, 5);
-        int choice = random.nextInt(6);
+        int choice = random.nextInt(8);
         if (choice == 0) {
             return reader.read(aggregates.get(random.nextInt(2)));
         } else if (choice == 1) {
@@ -80,6 +81,14 @@ final class CollectionProgram {
         } else if (choice == 3) {
             String mapKey = Program.formatKey(random.nextInt(program.mapKeyCount()));
             return describePage(reader.readPageFrom(maps.get(random.nextInt(2)), mapKey, pageSize), nextPages);
+        } else if (choice < 6) {
+            MapRange<String> range = chooseRange(random);
+            return describePage(
+                    reader.readPage(
+                            maps.get(random.nextInt(2)),
+                            choice == 4 ? range : range.withDescendingOrder(),
+                            chooseOne(random, pageSize, Integer.MAX_VALUE)),
+                    nextPages);
         }
         return nextPages.isEmpty()
                 ? describePage(reader.readPage(chooseCollection(random), pageSize), nextPages)
@@ -92,6 +101,8 @@ final class CollectionProgram {
             context.clear(chooseCollection(random));
         } else if (choice == 1) {
             context.remove(aggregates.get(random.nextInt(2)));
+        } else if (choice == 2) {
+            context.removeRange(maps.get(random.nextInt(2)), chooseRange(random));
         } else if (choice < 7) {
             context.add(aggregates.get(random.nextInt(2)), value);
         } else if (choice < 11) {
@@ -99,6 +110,17 @@ final class CollectionProgram {
         } else {
             context.append(lists.get(random.nextInt(2)), value);
         }
+    }
+
+    private MapRange<String> chooseRange(RandomGenerator random) {
+        String mapKey = Program.formatKey(random.nextInt(program.mapKeyCount()));
+        return switch (random.nextInt(6)) {
+            case 0 -> MapRange.all();
+            case 1 -> MapRange.atLeast(mapKey);
+            case 2 -> MapRange.atMost(mapKey);
+            case 3 -> MapRange.lessThan(mapKey);
+            default -> MapRange.between(mapKey, Program.formatKey(random.nextInt(program.mapKeyCount())));
+        };
     }
 
     private CollectionState<String, ?> chooseCollection(RandomGenerator random) {

@@ -15,6 +15,7 @@ import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.ListState;
+import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
 import io.keylane.api.state.PageRequest;
@@ -246,11 +247,25 @@ final class KeyInterpreter implements KeyContext<Observation> {
                                 readValue(state, entry.suffix()).get()));
             }
         }
-        List<byte[]> keys = List.copyOf(elements.tailMap(request.fromKey()).keySet());
+        List<byte[]> keys = (request.isDescending() ? elements.descendingKeySet() : elements.keySet())
+                .stream().filter(entryKey -> isInRange(entryKey, request)).toList();
         int count = Math.min(keys.size(), request.maxElementCount());
         return new Page<>(
                 keys.subList(0, count).stream().map(elements::get).toList(),
                 count < keys.size() ? request.continueAfter(keys.get(count - 1)) : null);
+    }
+
+    @Override
+    public <M> void removeRange(MapState<M, ?> state, MapRange<M> range) {
+        PageRequest<?> request = range.createRequest(state, state.getKeySerializer(), 1);
+        values.values()
+                .removeIf(entry -> entry.state().equals(state.getName())
+                        && isInRange(entry.suffix().getBytes(UTF_8), request));
+    }
+
+    private static boolean isInRange(byte[] entryKey, PageRequest<?> request) {
+        return Arrays.compareUnsigned(entryKey, request.fromKey()) >= 0
+                && (request.toKey() == null || Arrays.compareUnsigned(entryKey, request.toKey()) < 0);
     }
 
     private <V> StateFuture<V> readValue(State<V> state, Object mapKey) {

@@ -73,7 +73,14 @@ final class FakeStateClient implements StateClient {
 
     @Override
     public void scanEntries(
-            int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
+            int shard,
+            CheckpointId floor,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount,
+            int maxBytes,
+            boolean isTail,
+            PageCallback callback) {
         requestCount++;
         answerLater(timing.scanNanos(), () -> {
             long epoch = drawEpoch(floor.epoch());
@@ -83,6 +90,7 @@ final class FakeStateClient implements StateClient {
                     fromKey,
                     toKey,
                     Math.min(maxEntryCount, timing.maxPageEntryCount()),
+                    isTail,
                     () -> random.nextBoolean() ? epoch : applyingEpoch);
             return () -> callback.handlePage(page.entries(), page.isLast());
         });

@@ -57,6 +57,21 @@ class TaskCollectionTest {
     }
 
     @Test
+    void keepsEntriesOfSeveralSeekPositionsLoaded() {
+        TaskScenario scenario = startWithStoredMap();
+        long requestCount = countRequests(scenario);
+        List<String> mapKeys = IntStream.range(0, 40)
+                .mapToObj(index -> Integer.toString(index % 4 * 5000 + index / 4))
+                .toList();
+
+        mapKeys.forEach(mapKey -> scenario.sendEvent("key", Long.parseLong(mapKey), "seek"));
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).isEqualTo(mapKeys);
+        assertThat(countRequests(scenario) - requestCount).isEqualTo(4);
+    }
+
+    @Test
     void iteratesAndClearsMapThatExceedsCache() {
         TaskScenario scenario = startWithStoredMap();
 
@@ -145,12 +160,17 @@ class TaskCollectionTest {
         assertThat(scenario.runUntilFailure().message()).contains("use continueWith");
     }
 
-    /** An event's text is "fill", "clear" or the map key at which an iteration stops. */
+    /** An event's text is "fill", "clear", "seek" (to its time) or the map key at which an iteration stops. */
     private static TaskScenario startWithStoredMap() {
         LambdaFunction<String> function = new LambdaFunction<>(List.of(MAP), (event, reader) -> switch (event.text()) {
             case "fill" ->
                 context -> IntStream.range(0, ELEMENT_COUNT).forEach(index -> context.put(MAP, index, "value"));
             case "clear" -> context -> context.clear(MAP);
+            case "seek" -> {
+                var page = reader.readPageFrom(MAP, (int) event.timeMillis(), 1);
+                yield context ->
+                        context.emit(page.get().elements().get(0).getKey().toString());
+            }
             default -> visitEntries(event, reader);
         });
         TaskScenario scenario = new TaskScenario(function, TaskLimits.createDefault(100_000), TaskTiming.DEFAULT);

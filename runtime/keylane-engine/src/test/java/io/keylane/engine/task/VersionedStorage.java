@@ -67,28 +67,28 @@ final class VersionedStorage {
     }
 
     /** Scans as a {@code ScanRequest} does. {@code epochs} gives the version of each entry. */
-    Page scanEntries(int shard, byte[] fromKey, byte[] toKey, int maxEntryCount, LongSupplier epochs) {
-        ByteWriter writer = new ByteWriter();
-        int entryCount = 0;
-        for (var entry : shards.get(shard).cells.tailMap(fromKey).entrySet()) {
-            if (toKey.length > 0 && Arrays.compareUnsigned(entry.getKey(), toKey) >= 0) {
-                break;
-            }
-            if (entryCount == maxEntryCount) {
-                return new Page(writer.toByteArray(), false);
-            }
+    Page scanEntries(int shard, byte[] fromKey, byte[] toKey, int maxEntryCount, boolean isTail, LongSupplier epochs) {
+        var cells = shards.get(shard).cells;
+        var range = toKey.length == 0 ? cells.tailMap(fromKey, true) : cells.subMap(fromKey, true, toKey, false);
+        TreeMap<byte[], byte[]> page = new TreeMap<>(Arrays::compareUnsigned);
+        var remaining = (isTail ? range.descendingMap() : range).entrySet().iterator();
+        while (remaining.hasNext() && page.size() < maxEntryCount) {
+            var entry = remaining.next();
             byte[] cell = findCell(entry.getValue(), epochs.getAsLong());
             if (cell[0] != 0) {
-                Entries.writeKey(writer, entry.getKey(), 0, entry.getKey().length);
-                writer.writeBytes(cell);
-                entryCount++;
+                page.put(entry.getKey(), cell);
             }
         }
-        return new Page(writer.toByteArray(), true);
+        ByteWriter writer = new ByteWriter();
+        page.forEach((key, cell) -> {
+            Entries.writeKey(writer, key, 0, key.length);
+            writer.writeBytes(cell);
+        });
+        return new Page(writer.toByteArray(), !remaining.hasNext());
     }
 
     byte[] readLatestEntries(int shard) {
-        return scanEntries(shard, new byte[0], new byte[0], Integer.MAX_VALUE, () -> Long.MAX_VALUE)
+        return scanEntries(shard, new byte[0], new byte[0], Integer.MAX_VALUE, false, () -> Long.MAX_VALUE)
                 .entries();
     }
 

@@ -54,6 +54,7 @@ final class ReadMessageCodec {
             writeArray(scan.toKey(), writer);
             writer.writeSignedVarLong(scan.maxEntryCount());
             writer.writeSignedVarLong(scan.maxBytes());
+            writer.writeByte(scan.isTail() ? 1 : 0);
         } else if (message instanceof ScanResponse page) {
             writeHeader(SCAN_RESPONSE, page.client(), writer);
             writer.writeVarLong(page.requestId());
@@ -96,7 +97,8 @@ final class ReadMessageCodec {
                                 reader.readSizedBytes(),
                                 reader.readSizedBytes(),
                                 readInt(reader),
-                                readInt(reader));
+                                readInt(reader),
+                                reader.readByte() != 0);
                     default -> {
                         long requestId = reader.readVarLong();
                         int flags = reader.readVarInt();

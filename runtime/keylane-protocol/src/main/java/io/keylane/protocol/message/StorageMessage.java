@@ -200,6 +200,8 @@ public sealed interface StorageMessage extends Message {
      *
      * @param isPinned whether to read exactly the pinned checkpoint {@code floor}; such a scan is never fenced
      * @param maxBytes the page ends with the entry that reaches this size; 0 leaves the bound to the node
+     * @param isTail whether to read the last page of a bounded range, still in ascending order; it is then the last if no entry
+     *     precedes it. Not for pinned scans.
      */
     record ScanRequest(
             Client client,
@@ -210,7 +212,8 @@ public sealed interface StorageMessage extends Message {
             byte[] fromKey,
             byte[] toKey,
             int maxEntryCount,
-            int maxBytes)
+            int maxBytes,
+            boolean isTail)
             implements StorageMessage {
         public ScanRequest(
                 Client client,
@@ -221,7 +224,7 @@ public sealed interface StorageMessage extends Message {
                 byte[] fromKey,
                 byte[] toKey,
                 int maxEntryCount) {
-            this(client, requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount, 0);
+            this(client, requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount, 0, false);
         }
     }
 

@@ -63,7 +63,8 @@ final class ScanTask implements ReaderPool.Task {
                 request.toKey(),
                 Math.max(1, request.maxEntryCount()),
                 request.maxBytes() > 0 ? Math.min(request.maxBytes(), responseBytes) : responseBytes,
-                this::tryReserveCell);
+                this::tryReserveCell,
+                request.isTail());
         try {
             isLast = snapshot != null
                     ? snapshot.scanEntries(range, entries)

@@ -18,18 +18,24 @@ final class RangeScanner {
 
     /** Returns whether the range has no more entries. The caller is in a read epoch, as for the next method. */
     static boolean scanShard(Shard shard, ScanRange range, ByteWriter entries) {
+        return range.isTail()
+                ? TailScanner.scanTail(shard, range, entries)
+                : scanPage(openCursors(shard, range.fromKey(), range.toKey()), range, entries);
+    }
+
+    static List<SortedCursor> openCursors(Shard shard, byte[] fromKey, byte[] toKey) {
         long reclaimedExpiry = shard.position.watermark();
         ShardView view = shard.getReadableView();
         List<SortedCursor> sources = new ArrayList<>();
         for (Memtable memtable : view.memtables()) {
             reclaimedExpiry = Math.max(reclaimedExpiry, memtable.getReclaimedExpiry());
-            sources.add(memtable.openCursor(range.fromKey(), range.toKey()).raiseReclaimedExpiry(reclaimedExpiry));
+            sources.add(memtable.openCursor(fromKey, toKey).raiseReclaimedExpiry(reclaimedExpiry));
         }
-        for (RunCursor cursor : RunCursor.openCursors(view.runs(), range.fromKey(), range.toKey())) {
+        for (RunCursor cursor : RunCursor.openCursors(view.runs(), fromKey, toKey)) {
             sources.add(cursor.raiseReclaimedExpiry(
                     Math.max(reclaimedExpiry, cursor.getRun().getReclaimedExpiry())));
         }
-        return scanPage(sources, range, entries);
+        return sources;
     }
 
     static boolean scanRuns(Run[] runs, ToLongFunction<Run> reclaimedExpiries, ScanRange range, ByteWriter entries) {

@@ -130,6 +130,24 @@ public final class Memtable {
         return new Cursor(fromKey, lastPartition);
     }
 
+    /** Returns the key that is {@code distance} entries below {@code toKey} in the partition of {@code minKey}, or else {@code minKey}. */
+    public byte[] findEarlierKey(byte[] minKey, byte[] toKey, int distance) {
+        int[] addresses = partitions[minKey.length == 0 ? 0 : arena.getPartition(minKey[0])].getSortedAddresses();
+        int index = LazySortedIndex.findFirstNotBelow(
+                        addresses,
+                        0,
+                        addresses.length,
+                        address -> arena.compareKey(address, toKey, 0, toKey.length) < 0)
+                - distance;
+        if (index < 0) {
+            return minKey;
+        }
+        byte[] chunk = arena.getChunk(addresses[index]);
+        int entryOffset = arena.getOffset(addresses[index]);
+        int keyOffset = EntryArena.getKeyOffset(entryOffset);
+        return Arrays.copyOfRange(chunk, keyOffset, keyOffset + EntryArena.getKeyLength(chunk, entryOffset));
+    }
+
     /** Returns whether no entry has changed in memory since it was appended. Must follow the last append. */
     public boolean isIntact() {
         return arena.isIntact();

@@ -51,7 +51,27 @@ public final class MemoryStateStore implements StateStore {
         private long minExpiry = Long.MAX_VALUE;
         private boolean isShared;
 
+        private boolean scanTail(ScanRange range, ByteWriter entries) {
+            byte[] pageStart = range.toKey();
+            int entryCount = 0;
+            int byteCount = 0;
+            var earlier = cells.subMap(range.fromKey(), true, range.toKey(), false)
+                    .descendingMap()
+                    .entrySet()
+                    .iterator();
+            while (earlier.hasNext() && !range.isPageFull(entryCount++, byteCount)) {
+                var entry = earlier.next();
+                pageStart = entry.getKey();
+                byteCount += pageStart.length + entry.getValue().length;
+            }
+            scanEntries(new ScanRange(pageStart, range.toKey(), Integer.MAX_VALUE, Integer.MAX_VALUE), entries);
+            return !earlier.hasNext();
+        }
+
         private boolean scanEntries(ScanRange range, ByteWriter entries) {
+            if (range.isTail()) {
+                return scanTail(range, entries);
+            }
             int startSize = entries.getSize();
             int entryCount = 0;
             for (var entry : cells.tailMap(range.fromKey(), true).entrySet()) {

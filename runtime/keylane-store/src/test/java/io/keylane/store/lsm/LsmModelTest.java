@@ -14,7 +14,9 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
 import io.keylane.store.ReadBatch;
+import io.keylane.store.ScanRange;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.testing.MemoryStateStore;
@@ -22,6 +24,7 @@ import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +145,34 @@ class LsmModelTest {
                 pageSize,
                 source.getPosition(shard));
         assertThat(scan.apply(store)).isEqualTo(scan.apply(model));
+        if (Arrays.compareUnsigned(toBytes(fromKey), toBytes(toKey)) < 0) {
+            checkTailScans(store, shard, toBytes(fromKey), toBytes(toKey), pageSize);
+            checkTailScans(model, shard, toBytes(fromKey), toBytes(toKey), pageSize);
+        }
+    }
+
+    /** The pages from the end of a range must make up its forward scan. */
+    private static void checkTailScans(StateStore source, int shard, byte[] fromKey, byte[] toKey, int pageSize) {
+        byte[] entryBytes = {};
+        byte[] pageEnd = toKey;
+        for (boolean isLast = false; !isLast; ) {
+            ByteWriter page = new ByteWriter();
+            isLast = source.scanEntries(
+                    shard, new ScanRange(fromKey, pageEnd, pageSize, Integer.MAX_VALUE, cellBytes -> true, true), page);
+            entryBytes = StorageKeys.concatenate(page.toByteArray(), entryBytes);
+            int entryCount = 0;
+            for (int offset = 0; offset < page.getSize(); offset = Entries.findEntryEnd(entryBytes, offset)) {
+                entryCount++;
+            }
+            assertThat(entryCount).isBetween(isLast ? 0 : pageSize, pageSize);
+            if (!isLast) {
+                int keyOffset = Entries.getKeyOffset(entryBytes, 0);
+                pageEnd = Arrays.copyOfRange(entryBytes, keyOffset, keyOffset + Entries.getKeyLength(entryBytes, 0));
+            }
+        }
+        ByteWriter expected = new ByteWriter();
+        source.scanEntries(shard, new ScanRange(fromKey, toKey, Integer.MAX_VALUE, Integer.MAX_VALUE), expected);
+        assertThat(entryBytes).isEqualTo(expected.toByteArray());
     }
 
     private void checkOldestSnapshot() {
