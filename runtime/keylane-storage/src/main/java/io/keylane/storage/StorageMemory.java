@@ -41,7 +41,7 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
 
     private static final int DEFAULT_KEY_GROUP_COUNT = 1024;
 
-    /** A part of the buffers. It holds the memtables of about a second of writes, while they wait for a flush or a copy. */
+    /** A part of the buffers. It holds the memtables of about a second of writes, while they wait for a flush. */
     private static final long BURST_BYTES = 48 * MEBIBYTE;
 
     /** Also the buffers of connections and merges, and the objects of an idle node. */

@@ -88,7 +88,7 @@ public final class StorageRole implements NodeRole {
     public static final Setting<Boolean> COPY_RUNS = new Setting<>(
             "storage.copy-runs",
             "true",
-            "Whether one replica flushes and merges, and the others copy its files and compare them with their own entries; false saves that network traffic.",
+            "Whether one replica merges runs, and the others copy its files and compare them with their own entries; false saves that network traffic.",
             SettingParsers::parseBoolean);
 
     private static final long STOP_TIMEOUT_SECONDS = 60;

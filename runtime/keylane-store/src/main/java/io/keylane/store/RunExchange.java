@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Lets a store copy the runs of another replica instead of flushing and merging the same entries itself. A copy changes
- * no shard's contents or position. A store that waits too long for one, or runs short of memory, does the work itself.
+ * Lets the replicas of a shard flush at the same checkpoints, and copy the runs that one of them has merged. A copy changes
+ * no shard's contents or position. A store that gets none merges its runs itself.
  *
  * <p>Thread ownership: one thread at a time, concurrently with the store's other callers. Methods may block on the disk.
  */
@@ -20,7 +20,7 @@ public interface RunExchange {
         INDEPENDENT,
         /** It flushes at agreed checkpoints. */
         PRODUCER,
-        /** It ends memtables at agreed checkpoints, and copies the producer's runs. */
+        /** It flushes at agreed checkpoints, and copies the producer's merged runs. */
         CONSUMER
     }
 
@@ -38,7 +38,7 @@ public interface RunExchange {
     /** Of several notices for one memtable, that with the lowest epoch holds. */
     void scheduleSeals(SealNotice notice);
 
-    /** Ends the waits for an epoch or a copy that are older than {@code maxWaitNanos}, as those of a stopped job become. */
+    /** Ends the waits for an epoch that are older than {@code maxWaitNanos}, as those of a stopped job become. */
     void expireWaits(long maxWaitNanos);
 
     /** Returns the shards that wait for a run, the most urgent first. */

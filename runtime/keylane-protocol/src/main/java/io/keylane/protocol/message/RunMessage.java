@@ -4,7 +4,7 @@ import io.keylane.protocol.CheckpointId;
 import java.util.List;
 
 /**
- * Messages with which replicas copy immutable runs: to share the work of flushes and merges, and to repair or move a
+ * Messages with which replicas copy immutable runs: to share the work of merges, and to repair or move a
  * shard. A shard here is its number in the store, which includes the job.
  */
 public sealed interface RunMessage extends Message {
@@ -24,15 +24,14 @@ public sealed interface RunMessage extends Message {
     record SealNotice(long[] shards, long decisionEpoch, long sealEpoch) implements RunMessage {}
 
     /**
-     * Asks for a run that starts and ends at two of {@code boundaries}, and replaces a memtable or several runs. Without
+     * Asks for a run that starts and ends at two of {@code boundaries}, and replaces several runs. Without
      * {@code boundaries}, it asks for the run {@code runId} from {@code partIndex} on.
      *
      * @param boundaries the checkpoints that delimit the requester's runs, newest first
-     * @param hasMemtable whether the first two boundaries delimit a memtable
      */
-    record RunQuery(long shard, List<CheckpointId> boundaries, boolean hasMemtable, long runId, int partIndex) {
+    record RunQuery(long shard, List<CheckpointId> boundaries, long runId, int partIndex) {
         public static RunQuery createForParts(long shard, long runId, int partIndex) {
-            return new RunQuery(shard, List.of(), false, runId, partIndex);
+            return new RunQuery(shard, List.of(), runId, partIndex);
         }
     }
 

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * Connects the {@link RunExchange} of this node's store to those of its peers. A shard's first replica, which also gets
- * its reads, produces the runs. Any replica whose memtable is due announces the epoch at which all of them end it.
+ * its reads, produces the merged runs. Any replica whose memtable is due announces the epoch at which all of them end it.
  *
  * <p>Thread ownership: the main loop calls the public methods, which pass the work to a loop that owns all fields.
  */
@@ -32,7 +32,7 @@ public final class RunSharing {
     /** Larger pages would leave the CPU cache between their copies, and delay the main loop. */
     private static final int PAGE_BYTES = 512 << 10;
 
-    /** A memtable waits for its epoch, and then for its copy, for at most this many repair timeouts. */
+    /** A memtable waits for its epoch for at most this many repair timeouts. */
     private static final int MAX_WAIT_TIMEOUT_COUNT = 3;
 
     private final StorageContext context;

@@ -74,7 +74,7 @@ class RunSharingTest {
 
         @Override
         public List<RunQuery> createQueries(List<Long> shards) {
-            return List.of(new RunQuery(shards.get(0), List.of(), true, 0, 0));
+            return List.of(new RunQuery(shards.get(0), List.of(), 0, 0));
         }
 
         @Override

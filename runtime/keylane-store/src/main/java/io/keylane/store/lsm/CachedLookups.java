@@ -15,7 +15,7 @@ import io.keylane.store.run.LookupGroup;
  *   <li>A flush updates the cached keys of its memtable before it removes the memtable.
  *   <li>A lookup adds its result only if no memtable was sealed since before it read the shard's view. Otherwise that
  *       memtable may have got the key after the lookup, and have been flushed before the insertion.
- *   <li>A memtable that a copied run may replace is sealed without an owner. That abandons the shard's cached entries,
+ *   <li>A shard that is rarely read, or gets a run without a memtable, loses its owner. That abandons the shard's cached entries,
  *       because no owner number is used twice.
  *   <li>A cached cell expires at the shard's current watermark, so the shard abandons its owner before that decreases.
  * </ul>

@@ -48,6 +48,10 @@ final class Compactor {
     private final Set<Shard> waitingShards = new LinkedHashSet<>();
     private final Pacer smallMergePacer = new Pacer(MAX_STEP_LAG);
     private final Pacer largeMergePacer = new Pacer(MAX_STEP_LAG);
+
+    /** The {@link RunConsumer} is asked for queries about every 50 ms. */
+    private final Pacer copyPacer = new Pacer(Duration.ofMillis(60));
+
     private int smallMergeCount;
     private int largeMergeCount;
     private boolean hasPostponedMerge;
@@ -120,6 +124,7 @@ final class Compactor {
     void recordFlush(long byteCount) {
         smallMergePacer.recordFlush(byteCount, context.runtime().getNanos());
         largeMergePacer.recordFlush(byteCount, context.runtime().getNanos());
+        copyPacer.recordFlush(byteCount, context.runtime().getNanos());
     }
 
     void recordStep(Merge merge, long byteCount) {
@@ -141,6 +146,10 @@ final class Compactor {
 
     private Pacer getPacer(Merge merge) {
         return merge.isLarge() ? largeMergePacer : smallMergePacer;
+    }
+
+    Pacer getCopyPacer() {
+        return copyPacer;
     }
 
     private boolean waitsForCopy(Shard shard) {

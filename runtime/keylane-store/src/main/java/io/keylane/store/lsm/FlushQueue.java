@@ -5,17 +5,12 @@ import io.keylane.store.memtable.Memtable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The sealed memtables, until runs replace them. Each is either queued for this store's flush, or waits for the copy of
- * another replica's run. Callers hold the {@link StoreLock}.
- */
+/** The sealed memtables, until runs replace them. Callers hold the {@link StoreLock}. */
 final class FlushQueue {
     /** A memtable that takes no more writes. {@code snapshots} wait for its run. */
-    record SealedMemtable(
-            Shard shard, Memtable memtable, ShardPosition position, List<RunSnapshot> snapshots, long sealNanos) {
+    record SealedMemtable(Shard shard, Memtable memtable, ShardPosition position, List<RunSnapshot> snapshots) {
         /** A shard's memtables become runs in order. */
         boolean isOldest() {
             Memtable[] memtables = shard.view.memtables();
@@ -24,35 +19,9 @@ final class FlushQueue {
     }
 
     private final Deque<SealedMemtable> queuedMemtables = new ArrayDeque<>();
-    private final Deque<SealedMemtable> waitingMemtables = new ArrayDeque<>();
     private long queuedBytes;
-    private long waitingBytes;
 
-    /** Also queues the shard's waiting memtables, which are older. */
     void queueMemtable(SealedMemtable sealedMemtable) {
-        stopWaiting(sealedMemtable.shard());
-        addQueuedMemtable(sealedMemtable);
-    }
-
-    void waitForCopy(SealedMemtable sealedMemtable) {
-        waitingMemtables.add(sealedMemtable);
-        waitingBytes += sealedMemtable.memtable().getMemoryBytes();
-    }
-
-    void stopWaiting(Shard shard) {
-        stopWaiting(sealedMemtable -> sealedMemtable.shard() == shard);
-    }
-
-    /** Queues the waiting memtables that match. */
-    void stopWaiting(Predicate<SealedMemtable> selector) {
-        for (SealedMemtable sealedMemtable :
-                waitingMemtables.stream().filter(selector).toList()) {
-            removeMemtable(sealedMemtable);
-            addQueuedMemtable(sealedMemtable);
-        }
-    }
-
-    private void addQueuedMemtable(SealedMemtable sealedMemtable) {
         queuedMemtables.add(sealedMemtable);
         queuedBytes += sealedMemtable.memtable().getMemoryBytes();
     }
@@ -71,24 +40,8 @@ final class FlushQueue {
         return null;
     }
 
-    /** Returns the shard's oldest memtable if it waits for a copy. */
-    @Nullable
-    SealedMemtable findWaitingMemtable(Shard shard) {
-        return waitingMemtables.stream()
-                .filter(sealedMemtable -> sealedMemtable.shard() == shard && sealedMemtable.isOldest())
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** Oldest first. */
-    List<Shard> listWaitingShards() {
-        return waitingMemtables.stream().map(SealedMemtable::shard).toList();
-    }
-
     void removeMemtable(SealedMemtable sealedMemtable) {
-        if (waitingMemtables.remove(sealedMemtable)) {
-            waitingBytes -= sealedMemtable.memtable().getMemoryBytes();
-        } else if (queuedMemtables.remove(sealedMemtable)) {
+        if (queuedMemtables.remove(sealedMemtable)) {
             queuedBytes -= sealedMemtable.memtable().getMemoryBytes();
         }
     }
@@ -97,11 +50,7 @@ final class FlushQueue {
         return queuedMemtables.size();
     }
 
-    long getWaitingBytes() {
-        return waitingBytes;
-    }
-
     long getMemoryBytes() {
-        return queuedBytes + waitingBytes;
+        return queuedBytes;
     }
 }

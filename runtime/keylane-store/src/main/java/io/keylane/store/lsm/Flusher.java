@@ -53,8 +53,6 @@ final class Flusher {
             for (Shard shard : shards) {
                 if (shard.sealedPosition.equals(shard.durablePosition)) {
                     writeBuffer.sealMemtable(shard);
-                } else {
-                    writeBuffer.getFlushQueue().stopWaiting(shard);
                 }
             }
             isCommitRequested = true;
@@ -110,7 +108,7 @@ final class Flusher {
         }
         try (var unused = lock.acquire()) {
             compactor.recordFlush(flush.merger().getWorkBytes());
-            installRun(flush.sealed(), List.of(), run);
+            installRun(flush.sealed(), run);
             flush.sealed().shard().isFlushing = false;
             runningFlushCount--;
         }
@@ -133,16 +131,13 @@ final class Flusher {
         return new Flush(sealed, RunMerger.createFlush(context, sealed, previousWatermark, scratch));
     }
 
-    /**
-     * Replaces the shard's oldest memtable and its newest runs, {@code replacedRuns}, with {@code run}, which is null if no
-     * entry remained. The caller holds the lock.
-     */
-    void installRun(SealedMemtable sealed, List<Run> replacedRuns, @Nullable Run run) {
+    /** Replaces the shard's oldest memtable with {@code run}, which is null if no entry remained. The caller holds the lock. */
+    void installRun(SealedMemtable sealed, @Nullable Run run) {
         Shard shard = sealed.shard();
         if (sealed.position().watermark() < shard.flushedPosition.watermark()) {
             shard.raiseReclaimedExpiry(shard.flushedPosition.watermark());
         }
-        ShardView view = shard.view.replaceOldestMemtable(replacedRuns.size(), run);
+        ShardView view = shard.view.replaceOldestMemtable(run);
         Arrays.stream(view.runs())
                 .forEach(viewRun ->
                         viewRun.raiseReclaimedExpiry(sealed.position().watermark()));
@@ -154,7 +149,7 @@ final class Flusher {
         writeBuffer.removeFlushedMemtable(sealed);
         compactor.addCandidate(shard);
         context.requestMetadata(shard, run);
-        committer.recordChange(replacedRuns);
+        committer.recordChange(List.of());
         requestCommitIfFlushed();
     }
 
@@ -162,7 +157,7 @@ final class Flusher {
      * Follows {@link #installRun}, without the lock. While one read lasts for seconds, memtables are left to the garbage
      * collector, because no budget counts those that wait for its end.
      */
-    void recycleMemtable(SealedMemtable sealed) {
+    private void recycleMemtable(SealedMemtable sealed) {
         Memtable memtable = sealed.memtable();
         long memoryBytes = memtable.getMemoryBytes();
         if (recyclingBytes.get() < context.budget().getMaxShardMemtableBytes()) {

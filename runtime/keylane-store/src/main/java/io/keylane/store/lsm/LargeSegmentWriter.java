@@ -58,7 +58,7 @@ final class LargeSegmentWriter {
                 lock.waitUntil(
                         () -> shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null);
                 flushMemtables(shard);
-                flusher.installRun(writeBuffer.skipMemtable(shard, position), List.of(), run);
+                flusher.installRun(writeBuffer.skipMemtable(shard, position), run);
             }
         } finally {
             context.runs().releaseRuns(parts);
@@ -75,7 +75,7 @@ final class LargeSegmentWriter {
     private Memtable createMemtable(byte[] entries) {
         ParsedSegment segment = new ParsedSegment(context.hasher());
         segment.parseEntries(entries);
-        Memtable memtable = new Memtable(context.budget().createChunkPool(), 0, false);
+        Memtable memtable = new Memtable(context.budget().createChunkPool(Runnable::run), 0);
         memtable.appendSegment(entries, segment);
         return memtable;
     }

@@ -72,7 +72,7 @@ record LsmRunExchange(
     public List<RunQuery> createQueries(List<Long> shards) {
         return shards.stream()
                 .limit(MAX_REQUEST_SHARD_COUNT)
-                .flatMap(shard -> consumer.createQueries(shard).stream())
+                .flatMap(shard -> consumer.createQuery(shard).stream())
                 .toList();
     }
 

@@ -64,7 +64,7 @@ public final class LsmStateStore implements StateStore {
                 writeBuffer,
                 compactor,
                 new RunProducer(context, compactor),
-                new RunConsumer(context, writeBuffer.getFlushQueue(), flusher, compactor, committer));
+                new RunConsumer(context, compactor, committer));
         purger = new Purger(context, writeBuffer, compactor, committer);
         importer = new ShardImporter(context, compactor, committer, this::flushShards);
         parsedSegment = new ParsedSegment(context.hasher());

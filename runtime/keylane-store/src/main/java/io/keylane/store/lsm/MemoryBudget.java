@@ -3,6 +3,7 @@ package io.keylane.store.lsm;
 import io.keylane.store.StoreSizes;
 import io.keylane.store.memtable.ChunkPool;
 import io.keylane.store.run.RunLayout;
+import java.util.concurrent.Executor;
 
 /**
  * Divides a store's memory. Of {@code totalBytes} on the heap, Bloom filters may take 50% and indexes 20%; 10% is for
@@ -61,9 +62,9 @@ record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSi
         return Math.min(sizes.maxShardMemtableBytes(), Math.max(totalBytes / 64, burstBytes / 8));
     }
 
-    ChunkPool createChunkPool() {
-        long chunkBytes = Math.max(256, Math.min(32 << 10, (totalBytes + burstBytes) >> 16));
-        return new ChunkPool(Integer.highestOneBit((int) chunkBytes));
+    ChunkPool createChunkPool(Executor afterCurrentReads) {
+        long chunkBytes = Math.max(256, Math.min(32 << 10, (totalBytes + burstBytes) >> 14));
+        return new ChunkPool(Integer.highestOneBit((int) chunkBytes), afterCurrentReads);
     }
 
     /** Bounds the filters that a run holds before it is registered. */

@@ -84,7 +84,7 @@ final class MergeTask implements BackgroundTask {
             if (merge.shard().isRestore) {
                 long reclaimedExpiry = merge.inputs().get(0).getReclaimedExpiry();
                 verification = new Verification(
-                        output, new RunComparison(context.hasher(), null, merge.inputs(), output, reclaimedExpiry));
+                        output, new RunComparison(context.hasher(), merge.inputs(), output, reclaimedExpiry));
             } else {
                 compactor.installOutput(merge, output);
                 endMerge(merge);

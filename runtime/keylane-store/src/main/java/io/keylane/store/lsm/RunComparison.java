@@ -2,9 +2,7 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.KeyHasher;
-import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
-import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunCursor;
 import java.util.ArrayList;
@@ -13,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks, in steps, that a copied run gives each read the same result as the local memtable and runs that it would
+ * Checks, in steps, that a copied run gives each read the same result as the local runs that it would
  * replace. Otherwise one replica's wrong entry would reach all three, where no scrub could find it. Not thread-safe.
  */
 final class RunComparison {
@@ -32,7 +30,7 @@ final class RunComparison {
 
     private final KeyHasher hasher;
     private final long reclaimedExpiry;
-    private final @Nullable Memtable memtable;
+
     private final List<SortedCursor> localSources;
     private final @Nullable SortedCursor copiedEntries;
     private @Nullable CursorMerger localEntries;
@@ -42,19 +40,15 @@ final class RunComparison {
     private long lookupCount;
 
     /**
-     * Reads nothing yet. The caller keeps the memtable and all runs allocated during each step.
+     * Reads nothing yet. The caller keeps all runs allocated during each step.
      *
      * @param copiedRun null if it has no entry
      * @param reclaimedExpiry the watermark that applies to the newest local entries, and so to the copied run
      */
-    RunComparison(
-            KeyHasher hasher,
-            @Nullable Memtable memtable,
-            List<Run> localRuns,
-            @Nullable Run copiedRun,
-            long reclaimedExpiry) {
+    RunComparison(KeyHasher hasher, List<Run> localRuns, @Nullable Run copiedRun, long reclaimedExpiry) {
+
         this.hasher = hasher;
-        this.memtable = memtable;
+
         this.reclaimedExpiry = reclaimedExpiry;
         localSources = new ArrayList<>(localRuns.stream().map(Run::openCursor).toList());
         copiedEntries = copiedRun == null ? null : copiedRun.openCursor().raiseReclaimedExpiry(reclaimedExpiry);
@@ -85,9 +79,6 @@ final class RunComparison {
     }
 
     private CursorMerger openLocalEntries() {
-        if (memtable != null) {
-            localSources.add(0, memtable.openCursor(Keys.EMPTY, Keys.EMPTY));
-        }
         localSources.forEach(source -> source.raiseReclaimedExpiry(reclaimedExpiry));
         CursorMerger merger = new CursorMerger(localSources);
         localEntries = merger;

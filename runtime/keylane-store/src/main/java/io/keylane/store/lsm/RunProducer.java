@@ -76,29 +76,28 @@ final class RunProducer {
             if (span.isPresent()
                     && (query.boundaries().isEmpty()
                             ? RunParts.getRunId(run) == query.runId()
-                            : isUseful(span.get(), query))) {
+                            : canReplaceRuns(span.get(), query))) {
                 return Optional.of(new Match(run, span.get()));
             }
         }
         return Optional.empty();
     }
 
-    private static boolean isUseful(RunSpan span, RunQuery query) {
+    private static boolean canReplaceRuns(RunSpan span, RunQuery query) {
         int endIndex = query.boundaries().indexOf(span.end());
         int replacedCount = query.boundaries().indexOf(span.start()) - endIndex;
-        return endIndex >= 0 && replacedCount >= (query.hasMemtable() && endIndex == 0 ? 1 : 2);
+        return endIndex >= 0 && replacedCount >= 2;
     }
 
+    /** The requester may have finished the flush that makes a merge due before this store has. */
     private boolean isPending(Shard shard, RunQuery query) {
         if (query.boundaries().isEmpty()) {
             return false;
         }
-        if (!query.hasMemtable()) {
-            return compactor.hasPendingMerge(shard);
-        }
         CheckpointId end = query.boundaries().get(0);
-        return end.isAfter(shard.flushedPosition.checkpoint())
+        boolean isFlushPending = end.isAfter(shard.flushedPosition.checkpoint())
                 && (shard.sealEpoch == end.epoch() || !end.isAfter(shard.sealedPosition.checkpoint()));
+        return isFlushPending || compactor.hasPendingMerge(shard);
     }
 
     private static RunPage readPage(Match match, RunQuery query, long maxBytes) {

@@ -23,9 +23,9 @@ record ShardView(Memtable[] memtables, Run[] runs, RunGroup[] runGroups) {
         return new ShardView(newMemtables, runs, runGroups);
     }
 
-    /** Replaces the oldest memtable and the newest {@code runCount} runs with a run, which is null if no entry remained. */
-    ShardView replaceOldestMemtable(int runCount, @Nullable Run run) {
-        return new ShardView(Arrays.copyOf(memtables, memtables.length - 1), spliceRuns(0, runCount, run));
+    /** Replaces the oldest memtable with a run, which is null if no entry remained. */
+    ShardView replaceOldestMemtable(@Nullable Run run) {
+        return new ShardView(Arrays.copyOf(memtables, memtables.length - 1), spliceRuns(0, 0, run));
     }
 
     /** Replaces adjacent runs with their merged run, which is null if no entry remained. */

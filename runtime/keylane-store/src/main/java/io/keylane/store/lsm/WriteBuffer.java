@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
  * thus flush in turn: the load is even, and a memtable reaches twice the average size.
  *
  * <p>A due memtable is sealed at once, or at the epoch that the shard's replicas agree on. When memory or time runs
- * out, the store waits neither for that epoch nor for a copy. Callers hold the {@link StoreLock}.
+ * out, the store does not wait for that epoch. Callers hold the {@link StoreLock}.
  */
 final class WriteBuffer {
     /** If metadata leaves less, memtables take burst memory, because the fixed cost of smaller flushes would stall writes. */
@@ -31,7 +31,6 @@ final class WriteBuffer {
     private final StoreLock lock;
     private final ChunkPool chunks;
     private final FlushQueue flushQueue = new FlushQueue();
-    private final WaitReserve waitReserve = new WaitReserve();
 
     /** The shards whose active memtable is not due, and those whose is, oldest first. */
     private final Set<Shard> growingShards = new LinkedHashSet<>();
@@ -53,7 +52,7 @@ final class WriteBuffer {
     WriteBuffer(StoreContext context) {
         this.context = context;
         lock = context.lock();
-        chunks = context.budget().createChunkPool();
+        chunks = context.budget().createChunkPool(context.readEpochs()::runAfterCurrentReads);
         stallSeconds = context.meters().counter("keylane.store.write.stall.seconds");
     }
 
@@ -77,17 +76,14 @@ final class WriteBuffer {
             sum += memtables[index].prefetchIndexHeader();
         }
         for (int index = 0; index < count; index++) {
-            sum += memtables[index].prefetchTails();
-        }
-        for (int index = 0; index < count; index++) {
-            sum += memtables[index].prefetchChunkHeaders();
+            sum += memtables[index].prefetchTail();
         }
         prefetchSink = sum;
     }
 
     /** Waits while the budget is exceeded, so the memtables exceed it by at most one segment. */
     void appendSegment(Shard shard, ShardPosition position, byte[] entries, ParsedSegment segment) {
-        while (!makeRoom()) {
+        while (!reserveMemory()) {
             long startNanos = context.runtime().getNanos();
             long awaitedBytes = flushQueue.getMemoryBytes();
             lock.waitUntil(() -> flushQueue.getMemoryBytes() < awaitedBytes);
@@ -103,9 +99,7 @@ final class WriteBuffer {
         long memoryBytes = memtable.getMemoryBytes();
         addActiveBytes(shard, memoryBytes - previousBytes);
         long maxShardBytes = context.budget().getMaxShardMemtableBytes();
-        if (position.checkpoint().epoch() == shard.sealEpoch) {
-            sealAtAgreedEpoch(shard);
-        } else if (memoryBytes > maxShardBytes) {
+        if (position.checkpoint().epoch() == shard.sealEpoch || memoryBytes > maxShardBytes) {
             sealMemtable(shard);
         } else if (memoryBytes > maxShardBytes - maxShardBytes / 4) {
             requestSeal(shard);
@@ -126,24 +120,18 @@ final class WriteBuffer {
         }
     }
 
-    /** Keeps a sixteenth of the budget for the store's own flushes. Returns whether a write fits. */
-    private boolean makeRoom() {
+    /** Keeps a sixteenth of the budget for due memtables, and one for sealed ones. Returns whether a write fits. */
+    private boolean reserveMemory() {
         long maxBytes = getMaxBytes();
         long burstBytes = getBurstBytes(maxBytes);
-        long sharedBytes = maxBytes - maxBytes / 16;
-        while (growingBytes > sharedBytes - Math.max(0, waitReserve.getBytes(maxBytes) - burstBytes / 3)) {
+        long activeBytes = maxBytes - maxBytes / 16;
+        while (growingBytes > activeBytes - Math.max(0, maxBytes / 16 - burstBytes / 3)) {
             requestSeal(growingShards.iterator().next());
         }
-        // A flush that must queue frees memory no sooner than a copy, and delays the runs for which other replicas
-        // wait.
-        while (growingBytes + dueBytes + flushQueue.getWaitingBytes() > sharedBytes + burstBytes / 3 * 2
+        // A flush that must queue frees memory no sooner than one at the agreed epoch.
+        while (growingBytes + dueBytes > activeBytes + burstBytes / 3 * 2
                 && flushQueue.getQueuedCount() < Flusher.TASK_COUNT) {
-            waitReserve.recordShortage();
-            if (flushQueue.getWaitingBytes() > 0) {
-                flushQueue.stopWaiting(flushQueue.listWaitingShards().get(0));
-            } else {
-                sealMemtable(dueShards.iterator().next());
-            }
+            sealMemtable(dueShards.iterator().next());
         }
         limitFreeChunks(maxBytes);
         return getMemoryBytes() <= maxBytes + burstBytes;
@@ -175,8 +163,7 @@ final class WriteBuffer {
         if (memtable == null) {
             // After all shards were sealed together, their new indexes would not fit beside the unflushed memtables.
             boolean isFlushBehind = flushQueue.getMemoryBytes() > getMaxBytes() / 4;
-            boolean isRarelySorted = shard.isRarelyRead && context.getRole(shard) == Role.CONSUMER;
-            memtable = new Memtable(chunks, isFlushBehind ? 0 : shard.previousEntryCount, !isRarelySorted);
+            memtable = new Memtable(chunks, isFlushBehind ? 0 : shard.previousEntryCount);
             shard.activeMemtable = memtable;
             shard.view = shard.view.addMemtable(memtable);
             growingShards.add(shard);
@@ -226,9 +213,7 @@ final class WriteBuffer {
         markDue(shard);
         unannouncedShards.remove(shard);
         shard.sealEpoch = Math.min(shard.sealEpoch, sealEpoch);
-        if (epoch == shard.sealEpoch) {
-            sealAtAgreedEpoch(shard);
-        } else if (epoch > shard.sealEpoch) {
+        if (epoch >= shard.sealEpoch) {
             sealMemtable(shard);
         }
     }
@@ -239,26 +224,12 @@ final class WriteBuffer {
                 .filter(shard -> shard.dueNanos - oldestNanos < 0)
                 .toList()
                 .forEach(this::sealMemtable);
-        flushQueue.stopWaiting(sealedMemtable -> sealedMemtable.sealNanos() - oldestNanos < 0);
     }
 
-    private void sealAtAgreedEpoch(Shard shard) {
-        waitReserve.recordAgreedSeal();
-        SealedMemtable sealed = detachMemtable(shard, List.of());
-        // Only a local flush updates the entry cache.
-        if (context.getRole(shard) == Role.CONSUMER && shard.cacheVersion.owner == EntryCache.NO_OWNER) {
-            flushQueue.waitForCopy(sealed);
-        } else {
-            flushQueue.queueMemtable(sealed);
-        }
-    }
-
-    /** Queues all memtables of the shard for this store's flush. */
+    /** Queues the shard's active memtable, if it has one. */
     void sealMemtable(Shard shard) {
         if (shard.activeMemtable != null) {
             sealMemtable(shard, List.of());
-        } else {
-            flushQueue.stopWaiting(shard);
         }
     }
 
@@ -290,8 +261,7 @@ final class WriteBuffer {
         shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousEntryCount);
         shard.readCount = 0;
         renewCacheVersion(shard);
-        return new SealedMemtable(
-                shard, memtable, shard.position, snapshots, context.runtime().getNanos());
+        return new SealedMemtable(shard, memtable, shard.position, snapshots);
     }
 
     private void renewCacheVersion(Shard shard) {
@@ -323,7 +293,7 @@ final class WriteBuffer {
     }
 
     void sealAllMemtables() {
-        flushQueue.stopWaiting(sealedMemtable -> true);
+
         List.copyOf(dueShards).forEach(this::sealMemtable);
         List.copyOf(growingShards).forEach(this::sealMemtable);
     }

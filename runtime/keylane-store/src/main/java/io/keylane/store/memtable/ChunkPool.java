@@ -4,21 +4,30 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Recycles the arrays of memtables, which live too long for the young generation of the heap. Thread-safe. */
 public final class ChunkPool {
-    /** Each flush frees one table, and the shard's next memtable soon takes one. */
-    private static final int MAX_FREE_TABLE_COUNT = 32;
+    /** Each flush and each resize frees a table, and another memtable soon takes one of that size. */
+    private static final int MAX_FREE_TABLE_COUNT = 256;
 
+    /** Smaller tables are soon replaced, so they would fill the pool. */
+    private static final int MIN_POOLED_TABLE_LENGTH = 512;
+
+    private final Executor afterCurrentReads;
     private final int chunkBytes;
     private final Deque<byte[]> freeChunks = new ArrayDeque<>();
     private final Deque<long[]> freeTables = new ArrayDeque<>();
     private long freeBytes;
     private long maxFreeBytes;
 
-    /** {@code chunkBytes} is a power of two, at most 32 KiB. */
-    public ChunkPool(int chunkBytes) {
+    /**
+     * @param chunkBytes a power of two
+     * @param afterCurrentReads runs an action when no read that is in progress now can still access an array
+     */
+    public ChunkPool(int chunkBytes, Executor afterCurrentReads) {
+        this.afterCurrentReads = afterCurrentReads;
         this.chunkBytes = chunkBytes;
     }
 
@@ -59,7 +68,7 @@ public final class ChunkPool {
 
     /** Returns an array of zeros. */
     long[] takeTable(int length) {
-        long[] table = removeFreeTable(length);
+        long[] table = length < MIN_POOLED_TABLE_LENGTH ? null : removeFreeTable(length);
         if (table == null) {
             return new long[length];
         }
@@ -79,7 +88,14 @@ public final class ChunkPool {
         return null;
     }
 
+    void returnTableAfterCurrentReads(long[] table) {
+        afterCurrentReads.execute(() -> returnTable(table));
+    }
+
     synchronized void returnTable(long[] table) {
+        if (table.length < MIN_POOLED_TABLE_LENGTH) {
+            return;
+        }
         freeTables.push(table);
         freeBytes += (long) Long.BYTES * table.length;
         dropExcessArrays();

@@ -4,68 +4,137 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
 /**
- * The buckets of a chained hash table, whose links are in the entries. An insertion therefore neither probes nor reads
- * a key. Each bucket also has a Bloom filter of its chain, so most lookups of absent keys read no entry.
+ * Maps the high 32 bits of a key's hash, its tag, to the newest entry with that tag, by linear probing. Neither an
+ * insertion nor a resize reads a key. An entry that replaces another one links to it, because their keys may differ.
  *
  * <pre>
- * bucket: filter (32 bits), address of the newest entry (32 bits)
+ * slot: tag (32 bits), address (32 bits)
+ * link: address of the newer entry (32 bits), address of the older one (32 bits)
  * </pre>
  *
  * One thread writes, and any thread reads without a lock.
  */
 final class HashIndex {
-    private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final long FILTER_MASK = -1L << Integer.SIZE;
-    private static final int MIN_BUCKET_COUNT = 8;
-    private static final int PLANNED_CHAIN_LENGTH = 3;
-    private static final int MAX_CHAIN_LENGTH = 4;
-    private static final int GROWTH_FACTOR = 4;
+    private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final long TAG_MASK = -1L << Integer.SIZE;
+    private static final int MIN_CAPACITY = 8;
 
-    private HashIndex() {}
+    private final ChunkPool pool;
+    private volatile long[] slots;
 
-    /** Returns a power of two. */
-    static int planBucketCount(int entryCount) {
-        return Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, 2 * (entryCount / PLANNED_CHAIN_LENGTH)));
+    /** In ascending order, followed by zeros. */
+    private volatile long[] links = new long[MIN_CAPACITY];
+
+    private int tagCount;
+    private int linkCount;
+
+    HashIndex(ChunkPool pool, int minCapacity) {
+        this.pool = pool;
+        slots = pool.takeTable(Integer.highestOneBit(Math.max(MIN_CAPACITY, minCapacity)));
     }
 
-    /**
-     * Returns {@code buckets}, or a larger table if {@code entryCount} entries need one. Readers may be following the
-     * links, so they do not change: the new buckets share the chain of the bucket that they replace.
-     */
-    static long[] ensureCapacity(long[] buckets, int entryCount) {
-        if (entryCount / MAX_CHAIN_LENGTH <= buckets.length) {
-            return buckets;
+    /** Publishes the first {@code count} entries. Their addresses ascend, and exceed all earlier ones. */
+    void addEntries(long[] hashes, int[] addresses, int count) {
+        long[] table = slots;
+        for (int entry = 0; entry < count; entry++) {
+            if (tagCount >= table.length - table.length / 4) {
+                table = growSlots();
+            }
+            int index = findSlotIndex(table, hashes[entry]);
+            if (table[index] == 0) {
+                tagCount++;
+            } else {
+                addLink(addresses[entry], (int) table[index]);
+            }
+            SLOT.setRelease(table, index, (hashes[entry] & TAG_MASK) | addresses[entry]);
         }
-        long[] newBuckets = new long[Math.max(GROWTH_FACTOR * buckets.length, planBucketCount(entryCount))];
-        for (int start = 0; start < newBuckets.length; start += buckets.length) {
-            System.arraycopy(buckets, 0, newBuckets, start, buckets.length);
+    }
+
+    /** Returns the index of the slot with the tag of {@code hash}, or of the free one that it would take. For the writer. */
+    private static int findSlotIndex(long[] table, long hash) {
+        int index = getFirstIndex(table, hash);
+        while (table[index] != 0 && ((table[index] ^ hash) & TAG_MASK) != 0) {
+            index = (index + 1) & (table.length - 1);
         }
-        return newBuckets;
+        return index;
     }
 
-    /** Returns the link for a new entry with {@code hash}. */
-    static int getChainHead(long[] buckets, long hash) {
-        return (int) buckets[getBucketIndex(buckets, hash)];
+    /** The index grows with the tag, so a resize reads and writes sequentially. */
+    private static int getFirstIndex(long[] table, long hash) {
+        return (int) (((hash >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
     }
 
-    /** Publishes an entry whose link is the {@link #getChainHead head} of its chain. */
-    static void addEntry(long[] buckets, long hash, int address) {
-        int index = getBucketIndex(buckets, hash);
-        BUCKET.setRelease(buckets, index, (buckets[index] & FILTER_MASK) | getFilterBits(hash) | address);
+    private long[] growSlots() {
+        long[] oldTable = slots;
+        long[] table = pool.takeTable(2 * oldTable.length);
+        for (long slot : oldTable) {
+            if (slot != 0) {
+                table[findSlotIndex(table, slot)] = slot;
+            }
+        }
+        slots = table;
+        pool.returnTableAfterCurrentReads(oldTable);
+        return table;
     }
 
-    /** Returns the newest entry of the chain that may hold {@code hash}, or {@link EntryArena#ABSENT}. */
-    static int findChain(long[] buckets, long hash) {
-        long bucket = (long) BUCKET.getAcquire(buckets, getBucketIndex(buckets, hash));
-        return (getFilterBits(hash) & ~bucket) == 0 ? (int) bucket : EntryArena.ABSENT;
+    private void addLink(int newerAddress, int olderAddress) {
+        long[] oldLinks = links;
+        if (linkCount == oldLinks.length) {
+            long[] newLinks = pool.takeTable(2 * linkCount);
+            System.arraycopy(oldLinks, 0, newLinks, 0, linkCount);
+            links = newLinks;
+            pool.returnTableAfterCurrentReads(oldLinks);
+        }
+        SLOT.setRelease(links, linkCount++, (long) newerAddress << Integer.SIZE | olderAddress);
     }
 
-    private static int getBucketIndex(long[] buckets, long hash) {
-        return (int) (hash >>> Integer.SIZE) & (buckets.length - 1);
+    /** Returns the newest entry with the tag of {@code hash}, or {@link EntryArena#ABSENT}. */
+    int findNewestEntry(long hash) {
+        long[] table = slots;
+        for (int index = getFirstIndex(table, hash); ; index = (index + 1) & (table.length - 1)) {
+            long slot = (long) SLOT.getAcquire(table, index);
+            if (slot == 0 || ((slot ^ hash) & TAG_MASK) == 0) {
+                return (int) slot;
+            }
+        }
     }
 
-    private static long getFilterBits(long hash) {
-        int bits = (int) hash;
-        return (long) (1 << bits | 1 << (bits >>> 5) | 1 << (bits >>> 10)) << Integer.SIZE;
+    /** Returns the entry that the one at {@code address} has replaced, or {@link EntryArena#ABSENT}. */
+    int findOlderEntry(int address) {
+        long[] table = links;
+        for (int low = 0, high = table.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            long link = (long) SLOT.getAcquire(table, middle);
+            if (link >>> Integer.SIZE == address) {
+                return (int) link;
+            } else if (link != 0 && link >>> Integer.SIZE < address) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return EntryArena.ABSENT;
+    }
+
+    /** The caller must consume the result, as for the next method. */
+    long prefetchHeader() {
+        return slots.length;
+    }
+
+    /** A probe often continues in the next cache line. */
+    long prefetchSlots(long hash) {
+        long[] table = slots;
+        int index = getFirstIndex(table, hash);
+        return table[index] + table[(index + 2) & (table.length - 1)];
+    }
+
+    long getAllocatedBytes() {
+        return (long) Long.BYTES * slots.length + (long) Long.BYTES * links.length;
+    }
+
+    /** No thread may use the index afterwards. */
+    void recycleTables() {
+        pool.returnTable(slots);
+        pool.returnTable(links);
     }
 }

@@ -31,12 +31,6 @@ final class KeySorter {
     /** Triples (start, end, depth) of unsorted ranges. Recursion could be as deep as a key is long. */
     private final IntArrayList pendingRanges = new IntArrayList();
 
-    private final IntArrayList listedAddresses = new IntArrayList();
-
-    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
     private KeySorter(int capacity) {
         addresses = new int[capacity];
         words = new long[capacity];
@@ -45,20 +39,11 @@ final class KeySorter {
         digits = new short[capacity];
     }
 
-    /**
-     * Returns the addresses of the partition's entries in {@code (afterAddress, lastAddress]}, in key order, with only the
-     * last of equal keys.
-     */
-    static int[] sortDistinct(EntryArena arena, int partition, int afterAddress, int lastAddress) {
-        KeySorter retained = RETAINED_SORTER.get();
-        IntArrayList listed = retained.listedAddresses;
-        listed.clear();
-        retained.prefetchSink = arena.listAddresses(partition, afterAddress, lastAddress, listed);
-        int count = listed.size();
-        KeySorter sorter = count <= RETAINED_CAPACITY ? retained : new KeySorter(count);
-        listed.toArray(sorter.addresses);
-        listed.clear();
-        listed.trim(RETAINED_CAPACITY);
+    /** Returns the ascending {@code listedAddresses} in key order, with only the last of equal keys. */
+    static int[] sortDistinct(EntryArena arena, IntArrayList listedAddresses) {
+        int count = listedAddresses.size();
+        KeySorter sorter = count <= RETAINED_CAPACITY ? RETAINED_SORTER.get() : new KeySorter(count);
+        listedAddresses.toArray(sorter.addresses);
         return sorter.sortAddresses(arena, count);
     }
 

@@ -16,10 +16,9 @@ import java.util.Arrays;
 public final class Memtable {
     private static final int FIXED_MEMORY_BYTES = 640;
 
-    private final ChunkPool pool;
     private final EntryArena arena;
-    private volatile long[] buckets;
-    private final LazySortedIndex[] partitions = new LazySortedIndex[EntryArena.PARTITION_COUNT];
+    private final HashIndex hashIndex;
+    private final KeyOrder keyOrder;
     private int entryCount;
     private volatile long reclaimedExpiry = Long.MIN_VALUE;
 
@@ -27,40 +26,24 @@ public final class Memtable {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /**
-     * @param expectedEntryCount sizes the hash index, because growing makes its chains longer
-     * @param isPartitioned false makes appends cheaper, and has a scan or flush sort all keys together
-     */
-    public Memtable(ChunkPool pool, int expectedEntryCount, boolean isPartitioned) {
-        this.pool = pool;
-        arena = new EntryArena(pool, isPartitioned ? EntryArena.PARTITION_COUNT : 1);
-        buckets = pool.takeTable(HashIndex.planBucketCount(expectedEntryCount));
-        Arrays.setAll(partitions, index -> new LazySortedIndex(arena, index));
+    /** The hash index starts at about a quarter of the size for {@code expectedEntryCount}, which saves memory while it fills. */
+    public Memtable(ChunkPool pool, int expectedEntryCount) {
+        arena = new EntryArena(pool);
+        hashIndex = new HashIndex(pool, expectedEntryCount / 2);
+        keyOrder = new KeyOrder(arena);
     }
 
     /** Copies {@code entries}, which {@code segment} has parsed. */
     public void appendSegment(byte[] entries, ParsedSegment segment) {
-        int count = segment.entryCount;
-        long[] hashes = segment.hashes;
-        entryCount += count;
-        long[] table = HashIndex.ensureCapacity(buckets, entryCount);
-        if (table != buckets) {
-            buckets = table;
-        }
+        entryCount += segment.entryCount;
         // These independent loads overlap their cache misses, which the insertions would take one after another.
-        long sum = arena.prefetchAppendPositions(segment.partitionBytes);
-        for (int index = 0; index < count; index++) {
-            sum += HashIndex.getChainHead(table, hashes[index]);
+        long sum = 0;
+        for (int index = 0; index < segment.entryCount; index++) {
+            sum += hashIndex.prefetchSlots(segment.hashes[index]);
         }
         segment.prefetchSink = sum;
-        for (int index = 0, offset = 0; index < count; offset = segment.endOffsets[index++]) {
-            int keyOffset = Entries.getKeyOffset(entries, offset);
-            int keyLength = Entries.getKeyLength(entries, offset);
-            int cellLength = segment.endOffsets[index] - keyOffset - keyLength;
-            int link = HashIndex.getChainHead(table, hashes[index]);
-            HashIndex.addEntry(
-                    table, hashes[index], arena.appendEntry(entries, keyOffset, keyLength, cellLength, link));
-        }
+        arena.appendEntries(entries, segment);
+        hashIndex.addEntries(segment.hashes, segment.addresses, segment.entryCount);
     }
 
     /** Returns the shard's watermark at the seal. It applies to these entries and to all older ones. */
@@ -72,68 +55,59 @@ public final class Memtable {
         reclaimedExpiry = watermark;
     }
 
-    /** The first of two steps that load what {@link #appendSegment} needs. The caller must consume the result. */
-    public long prefetchTails() {
-        return arena.prefetchTails() + buckets.length;
-    }
-
-    /** The second step. */
-    public long prefetchChunkHeaders() {
-        return arena.prefetchChunkHeaders();
+    /** Loads what {@link #appendSegment} needs, with {@link #prefetchIndexHeader}. The caller must consume the result. */
+    public long prefetchTail() {
+        return arena.prefetchTail();
     }
 
     /** The first of three steps that load what {@link #readCell} needs. The caller must consume the result. */
     public long prefetchIndexHeader() {
-        return buckets.length;
+        return hashIndex.prefetchHeader();
     }
 
     /** The second step. */
     public long prefetchSlot(long hash) {
-        return HashIndex.getChainHead(buckets, hash);
+        return hashIndex.prefetchSlots(hash);
     }
 
     /** The third step. */
     public long prefetchEntry(long hash) {
-        int address = HashIndex.findChain(buckets, hash);
+        int address = hashIndex.findNewestEntry(hash);
         return address == EntryArena.ABSENT ? 0 : arena.prefetchEntry(address);
     }
 
     /** Appends the key's cell, which may be a tombstone, and returns whether there is one. */
     public boolean readCell(long hash, byte[] key, int offset, int length, ByteWriter cells, boolean abbreviates) {
-        for (int address = HashIndex.findChain(buckets, hash); address != EntryArena.ABSENT; ) {
+        for (int address = hashIndex.findNewestEntry(hash); address != EntryArena.ABSENT; ) {
             byte[] chunk = arena.getChunk(address);
             int entryOffset = arena.getOffset(address);
-            int keyOffset = EntryArena.getKeyOffset(entryOffset);
-            if (EntryArena.getKeyLength(chunk, entryOffset) == length
+            int keyOffset = Entries.getKeyOffset(chunk, entryOffset);
+            if (Entries.getKeyLength(chunk, entryOffset) == length
                     && Keys.getCommonPrefixLength(chunk, keyOffset, length, key, offset, length) == length) {
                 int cellOffset = keyOffset + length;
                 LargeCells.appendCell(
-                        cells,
-                        chunk,
-                        cellOffset,
-                        EntryArena.getEndOffset(chunk, entryOffset) - cellOffset,
-                        abbreviates);
+                        cells, chunk, cellOffset, Entries.findEntryEnd(chunk, entryOffset) - cellOffset, abbreviates);
                 return true;
             }
-            address = EntryArena.getLink(chunk, entryOffset);
+            address = hashIndex.findOlderEntry(address);
         }
         return false;
     }
 
     /** Returns the entries from {@code fromKey} on. Those from {@code toKey} on, unless it is empty, may be omitted. */
     public SortedCursor openCursor(byte[] fromKey, byte[] toKey) {
-        int lastPartition = EntryArena.PARTITION_COUNT - 1;
+        int lastPartition = KeyOrder.PARTITION_COUNT - 1;
         if (toKey.length > 0) {
             boolean isPartitionStart = toKey.length == 1 && toKey[0] != 0;
-            lastPartition = arena.getPartition(isPartitionStart ? toKey[0] - 1 : toKey[0]);
+            lastPartition = Math.min(lastPartition, (toKey[0] & 0xff) - (isPartitionStart ? 1 : 0));
         }
         return new Cursor(fromKey, lastPartition);
     }
 
     /** Returns the key that is {@code distance} entries below {@code toKey} in the partition of {@code minKey}, or else {@code minKey}. */
     public byte[] findEarlierKey(byte[] minKey, byte[] toKey, int distance) {
-        int[] addresses = partitions[minKey.length == 0 ? 0 : arena.getPartition(minKey[0])].getSortedAddresses();
-        int index = LazySortedIndex.findFirstNotBelow(
+        int[] addresses = keyOrder.getSortedAddresses(KeyOrder.getPartition(minKey, 0, minKey.length));
+        int index = KeyOrder.findFirstNotBelow(
                         addresses,
                         0,
                         addresses.length,
@@ -144,8 +118,8 @@ public final class Memtable {
         }
         byte[] chunk = arena.getChunk(addresses[index]);
         int entryOffset = arena.getOffset(addresses[index]);
-        int keyOffset = EntryArena.getKeyOffset(entryOffset);
-        return Arrays.copyOfRange(chunk, keyOffset, keyOffset + EntryArena.getKeyLength(chunk, entryOffset));
+        int keyOffset = Entries.getKeyOffset(chunk, entryOffset);
+        return Arrays.copyOfRange(chunk, keyOffset, keyOffset + Entries.getKeyLength(chunk, entryOffset));
     }
 
     /** Returns whether no entry has changed in memory since it was appended. Must follow the last append. */
@@ -162,13 +136,13 @@ public final class Memtable {
     public long getMemoryBytes() {
         return FIXED_MEMORY_BYTES
                 + arena.getAllocatedBytes()
-                + (long) Long.BYTES * buckets.length
+                + hashIndex.getAllocatedBytes()
                 + (long) Integer.BYTES * entryCount;
     }
 
     public void recycleMemory() {
         arena.recycleChunks();
-        pool.returnTable(buckets);
+        hashIndex.recycleTables();
     }
 
     private final class Cursor extends SortedCursor {
@@ -181,9 +155,9 @@ public final class Memtable {
 
         Cursor(byte[] fromKey, int lastPartition) {
             this.lastPartition = lastPartition;
-            partition = fromKey.length == 0 ? 0 : arena.getPartition(fromKey[0]);
-            addresses = partitions[partition].getSortedAddresses();
-            nextIndex = LazySortedIndex.findFirstNotBelow(
+            partition = KeyOrder.getPartition(fromKey, 0, fromKey.length);
+            addresses = keyOrder.getSortedAddresses(partition);
+            nextIndex = KeyOrder.findFirstNotBelow(
                     addresses,
                     0,
                     addresses.length,
@@ -196,7 +170,7 @@ public final class Memtable {
                 if (partition >= lastPartition) {
                     return false;
                 }
-                addresses = partitions[++partition].getSortedAddresses();
+                addresses = keyOrder.getSortedAddresses(++partition);
                 nextIndex = 0;
             }
             if (nextIndex % PREFETCH_ENTRY_COUNT == 0) {
@@ -206,11 +180,11 @@ public final class Memtable {
             byte[] chunk = arena.getChunk(address);
             int entryOffset = arena.getOffset(address);
             keyArray = chunk;
-            keyOffset = EntryArena.getKeyOffset(entryOffset);
-            keyLength = EntryArena.getKeyLength(chunk, entryOffset);
+            keyOffset = Entries.getKeyOffset(chunk, entryOffset);
+            keyLength = Entries.getKeyLength(chunk, entryOffset);
             cellArray = chunk;
             cellOffset = keyOffset + keyLength;
-            cellLength = EntryArena.getEndOffset(chunk, entryOffset) - cellOffset;
+            cellLength = Entries.findEntryEnd(chunk, entryOffset) - cellOffset;
             return true;
         }
 

@@ -14,12 +14,12 @@ public final class ParsedSegment {
 
     private final KeyHasher hasher;
 
-    /** The approximate space that the entries take in each partition. */
-    final int[] partitionBytes = new int[EntryArena.PARTITION_COUNT];
-
     int entryCount;
     int[] endOffsets = new int[INITIAL_CAPACITY];
     long[] hashes = new long[INITIAL_CAPACITY];
+
+    /** Scratch space for the addresses that the entries get in a memtable. */
+    int[] addresses = new int[INITIAL_CAPACITY];
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     long prefetchSink;
@@ -34,7 +34,7 @@ public final class ParsedSegment {
             resizeArrays(INITIAL_CAPACITY);
         }
         prefetchSink = Keys.prefetchRange(entries, 0, Math.min(entries.length, MAX_PREFETCH_BYTES));
-        Arrays.fill(partitionBytes, 0);
+
         int count = 0;
         for (int offset = 0; offset < entries.length; offset = endOffsets[count++]) {
             if (count == hashes.length) {
@@ -43,8 +43,6 @@ public final class ParsedSegment {
             endOffsets[count] = Entries.findEntryEnd(entries, offset);
             int keyOffset = Entries.getKeyOffset(entries, offset);
             hashes[count] = hasher.hashKey(entries, keyOffset, Entries.getKeyLength(entries, offset));
-            partitionBytes[Math.min(entries[keyOffset] & 0xff, EntryArena.PARTITION_COUNT - 1)] +=
-                    endOffsets[count] - offset + Long.BYTES;
         }
         entryCount = count;
     }
@@ -52,5 +50,6 @@ public final class ParsedSegment {
     private void resizeArrays(int capacity) {
         endOffsets = Arrays.copyOf(endOffsets, capacity);
         hashes = Arrays.copyOf(hashes, capacity);
+        addresses = new int[capacity];
     }
 }

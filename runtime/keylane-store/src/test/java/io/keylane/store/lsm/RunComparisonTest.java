@@ -35,7 +35,7 @@ class RunComparisonTest {
         Run newerRun = writeRun(new Segment().put("b", "value"), 100);
         Run olderRun = writeRun(new Segment().put("a", "value", expiry), 400);
         olderRun.raiseReclaimedExpiry(400);
-        var comparison = new RunComparison(HASHER, null, List.of(newerRun, olderRun), newerRun, 100);
+        var comparison = new RunComparison(HASHER, List.of(newerRun, olderRun), newerRun, 100);
 
         assertThat(comparison.compareNextKeys(10, List.of())).isEqualTo(expected);
     }
@@ -50,7 +50,7 @@ class RunComparisonTest {
         // Without its filter, the older run may contain any key.
         Run olderRun = writeRun(new Segment().put("a", "value").put("m", "value"), 0);
         var comparison = new RunComparison(
-                HASHER, createMemtable(tombstones), List.of(), writeRun(new Segment().put("z", "value"), 0), 0);
+                HASHER, List.of(writeRun(tombstones, 0)), writeRun(new Segment().put("z", "value"), 0), 0);
 
         assertThat(comparison.compareNextKeys(2000, List.of(reopenRun(olderRun))))
                 .isEqualTo(expected);
@@ -64,7 +64,7 @@ class RunComparisonTest {
     private static Memtable createMemtable(Segment segment) {
         ParsedSegment parsed = new ParsedSegment(HASHER);
         parsed.parseEntries(segment.encode());
-        Memtable memtable = new Memtable(new ChunkPool(256), 0, true);
+        Memtable memtable = new Memtable(new ChunkPool(256, Runnable::run), 0);
         memtable.appendSegment(segment.encode(), parsed);
         return memtable;
     }

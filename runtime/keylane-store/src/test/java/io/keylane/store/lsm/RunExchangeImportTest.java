@@ -66,7 +66,7 @@ class RunExchangeImportTest {
         finishImport(importer.store(), Map.of(0L, createPosition(epoch)));
     }
 
-    /** Both stores seal {@code segment}, and the producer flushes it. */
+    /** Both stores flush {@code segment}. */
     private void applyAndSeal(Segment segment) {
         epoch++;
         for (ReplicaStore replica : List.of(producer, consumer)) {
@@ -75,7 +75,7 @@ class RunExchangeImportTest {
             replica.getExchange().scheduleSeals(new SealNotice(new long[] {0}, epoch - 1, epoch));
             replica.store().applySegment(0, createPosition(epoch), segment.encode());
         }
-        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        waitUntil(() -> producer.getMeter("memtable.bytes") + consumer.getMeter("memtable.bytes") == 0);
     }
 
     private void copyRuns() {

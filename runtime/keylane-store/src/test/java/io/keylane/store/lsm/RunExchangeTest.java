@@ -18,7 +18,6 @@ import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +33,7 @@ class RunExchangeTest {
             ReplicaStore.open(new SimulatedStoreDisk(), CACHE_BYTES, HASH_SEED, Role.PRODUCER);
     private ReplicaStore consumer = ReplicaStore.open(new SimulatedStoreDisk(), CACHE_BYTES, HASH_SEED, Role.CONSUMER);
     private long epoch;
+    private int appliedKeyCount;
 
     @AfterEach
     void closeStores() {
@@ -41,7 +41,7 @@ class RunExchangeTest {
         consumer.close();
     }
 
-    /** Applies {@code keyCount} new keys to both stores, which seal their memtables after them. */
+    /** Applies {@code keyCount} new keys to both stores, and waits until they have flushed them. */
     private void applyAndSeal(int keyCount) {
         Segment segment = new Segment();
         for (int number = 0; number < keyCount; number++) {
@@ -57,33 +57,48 @@ class RunExchangeTest {
             replica.store().applySegment(0, createPosition(epoch + 2), new byte[0]);
         }
         epoch += 2;
+        appliedKeyCount += keyCount;
+        waitUntil(() -> producer.getMeter("memtable.bytes") + consumer.getMeter("memtable.bytes") == 0);
     }
 
-    private void assertConsumerFlushesItself() {
-        waitUntil(() -> consumer.getMeter("flushed.bytes") > 0);
+    /** Adds runs of {@code keyCount} keys until the consumer waits for a merged run, and the producer has written it. */
+    private void prepareMerge(int keyCount) {
+        long compactedBytes = producer.getMeter("compacted.bytes");
+        while (consumer.getExchange().listWaitingShards().length == 0) {
+            applyAndSeal(keyCount);
+        }
+        waitUntil(() -> producer.getMeter("compacted.bytes") > compactedBytes && producer.getMeter("runs") <= 2);
+    }
+
+    private void copyMergedRuns(int pageBytes) {
+        // A paced merge, or one that is being compared, has no query.
+        waitUntil(() -> consumer.fetchRuns(producer, pageBytes)
+                && consumer.getExchange().listWaitingShards().length == 0);
+    }
+
+    private void assertConsumerMergesItself() {
+        waitUntil(() -> consumer.getMeter("compacted.bytes") > 0);
         assertThat(consumer.getMeter("copied.bytes")).isZero();
-        assertThat(scanShard(consumer.store(), 0)).isEqualTo(scanShard(producer.store(), 0));
     }
 
     @Test
-    void copiesFlushesAndMergesAndKeepsThemAfterPowerLoss() {
-        for (int round = 0; round < 15; round++) {
-            applyAndSeal(round == 0 ? 40_000 : 2000);
-            waitUntil(() -> consumer.fetchRuns(producer, 1));
-        }
-        waitUntil(() -> consumer.store().getDurablePosition(0).equals(createPosition(epoch)));
-        assertThat(consumer.getMeter("flushed.bytes") + consumer.getMeter("compacted.bytes"))
-                .isZero();
-        assertThat(consumer.getMeter("copied.bytes")).isGreaterThan(producer.getMeter("flushed.bytes"));
-        assertThat(readValue(consumer.store(), 0, "key-39999-0")).isEqualTo("value");
+    void copiesMergesAndKeepsThemAfterPowerLoss() {
+        prepareMerge(6000);
+        copyMergedRuns(1);
+        waitUntil(() -> consumer.getMeter("runs") == 1);
+        assertThat(consumer.getMeter("compacted.bytes")).isZero();
+        assertThat(consumer.getMeter("copied.bytes")).isEqualTo(producer.getMeter("compacted.bytes"));
+        assertThat(readValue(consumer.store(), 0, "key-5999-0")).isEqualTo("value");
 
         consumer.close();
         consumer = ReplicaStore.open(
                 consumer.disk().copyAfterPowerLoss(new SplittableRandom(1)), CACHE_BYTES, HASH_SEED, Role.CONSUMER);
-        applyAndSeal(2000);
-        waitUntil(() -> consumer.fetchRuns(producer, 1));
-        assertThat(consumer.getMeter("flushed.bytes")).isZero();
-        assertThat(scanShard(consumer.store(), 0)).hasSize(70_000).isEqualTo(scanShard(producer.store(), 0));
+        assertThat(consumer.getMeter("runs")).isOne();
+        prepareMerge(100);
+        copyMergedRuns(1);
+        assertThat(consumer.getMeter("compacted.bytes")).isZero();
+        assertThat(consumer.getMeter("copied.bytes")).isPositive();
+        assertThat(scanShard(consumer.store(), 0)).hasSize(appliedKeyCount).isEqualTo(scanShard(producer.store(), 0));
     }
 
     /** The first run is too large for the merges, so a tombstone for its key {@code key-0-0} stays. */
@@ -91,7 +106,6 @@ class RunExchangeTest {
     @CsvSource({"planted,value,false", "changed,other,false", "changed,,false", "key-0-0,,false", "absent,,true"})
     void copiesMergeOfOtherInputsOnlyIfItsEntriesAreEqual(String key, String value, boolean isEqual) {
         applyAndSeal(40_000);
-        waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE));
         epoch++;
         for (ReplicaStore replica : List.of(producer, consumer)) {
             replica.store()
@@ -107,9 +121,7 @@ class RunExchangeTest {
 
         for (int round = 0; round < 15; round++) {
             applyAndSeal(100);
-            // A paced merge, or one that is being compared, has no query.
-            waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE)
-                    && consumer.getExchange().listWaitingShards().length == 0);
+            copyMergedRuns(Integer.MAX_VALUE);
         }
 
         waitUntil(() -> producer.getMeter("compacted.bytes") > 0);
@@ -118,35 +130,13 @@ class RunExchangeTest {
         waitUntil(() -> (consumer.getMeter("compacted.bytes") == 0) == isEqual);
     }
 
-    @ParameterizedTest(name = "producer: {0}={1}")
-    @CsvSource({"planted,value", "changed,other", "changed,"})
-    void refusesFlushThatDiffersFromOwnMemtable(String key, String value) {
-        epoch = 1;
-        for (ReplicaStore replica : List.of(producer, consumer)) {
-            replica.store()
-                    .applySegment(
-                            0,
-                            createPosition(epoch),
-                            new Segment().put("changed", "value").encode());
-        }
-        Segment planted = value == null ? new Segment().delete(key) : new Segment().put(key, value);
-        producer.store().applySegment(0, createPosition(epoch), planted.encode());
-        applyAndSeal(100);
-        Map<String, String> expectedValues = scanShard(consumer.store(), 0);
-
-        waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE) && consumer.getMeter("memtable.bytes") == 0);
-
-        assertThat(scanShard(consumer.store(), 0)).isEqualTo(expectedValues);
-        assertThat(consumer.getMeter("divergent.copies")).isOne();
-    }
-
     @Test
     void refusesRunsOfProducerThatHasReclaimedEntriesBeyondItsOwnWatermark() {
         byte[] entries = new Segment().put("expiring", "value", 100).encode();
         epoch = 1;
         producer.store().applySegment(0, createPosition(epoch), entries);
         consumer.store().applySegment(0, createPosition(epoch), entries);
-        applyAndSeal(100);
+        prepareMerge(100);
         producer.store()
                 .applySegment(
                         0,
@@ -158,8 +148,7 @@ class RunExchangeTest {
         StoreFixtures.flushShard(producer.store(), 0);
         consumer.fetchRuns(producer, Integer.MAX_VALUE);
 
-        assertThat(consumer.getMeter("copied.bytes")).isZero();
-        waitUntil(() -> consumer.getMeter("flushed.bytes") > 0);
+        assertConsumerMergesItself();
         assertThat(readValue(consumer.store(), 0, "expiring")).isEqualTo("value");
     }
 
@@ -167,15 +156,16 @@ class RunExchangeTest {
     @ParameterizedTest(name = "partIndex={0}")
     @ValueSource(ints = {0, 1, 2, 3})
     void refusesDamagedPart(int partIndex) {
-        applyAndSeal(36_000);
-        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        prepareMerge(5000);
         RunRequest request = consumer.createRequest();
         List<RunPage> pages = producer.getExchange().answerRequest(request, Integer.MAX_VALUE);
+        assertThat(pages.get(0).parts()).hasSize(4);
         byte[] part = pages.get(0).parts().get(partIndex);
         part[part.length / 2] ^= 1;
         consumer.acceptPages(request, pages);
 
-        assertConsumerFlushesItself();
+        assertConsumerMergesItself();
+        assertThat(scanShard(consumer.store(), 0)).isEqualTo(scanShard(producer.store(), 0));
         waitUntil(() -> consumer.getMeter("disk.used.bytes") == producer.getMeter("disk.used.bytes"));
     }
 
@@ -183,25 +173,24 @@ class RunExchangeTest {
     void refusesQueriesOfStoreWithAnotherHashSeed() {
         consumer.close();
         consumer = ReplicaStore.open(new SimulatedStoreDisk(), CACHE_BYTES, HASH_SEED + 1, Role.CONSUMER);
-        applyAndSeal(100);
-        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        prepareMerge(100);
         assertThat(producer.getExchange().answerRequest(consumer.createRequest(), 1))
                 .extracting(RunPage::availability)
                 .containsExactly(Availability.UNAVAILABLE);
     }
 
     @Test
-    void flushesItselfWhenProducerNeverAnswers() {
-        applyAndSeal(100);
-        consumer.getExchange().expireWaits(-1);
-        assertConsumerFlushesItself();
+    void mergesItselfWhenProducerNeverAnswers() {
+        prepareMerge(100);
+        consumer.getExchange().abandonCopies(0);
+        assertConsumerMergesItself();
+        assertThat(scanShard(consumer.store(), 0)).isEqualTo(scanShard(producer.store(), 0));
     }
 
     @ParameterizedTest(name = "isPurged={0}")
     @ValueSource(booleans = {false, true})
     void keepsLaterDeletionWhenCopyArrivesAfterLocalFlush(boolean isPurged) {
-        applyAndSeal(100);
-        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        prepareMerge(100);
         RunRequest request = consumer.createRequest();
         List<RunPage> pages = producer.getExchange().answerRequest(request, Integer.MAX_VALUE);
         consumer.store()
@@ -210,13 +199,14 @@ class RunExchangeTest {
                         createPosition(++epoch),
                         new Segment().delete("key-0-0").encode());
         try (ShardSnapshot snapshot = consumer.store().openSnapshot(0)) {
-            assertThat(scanSnapshot(snapshot)).hasSize(99);
+            assertThat(scanSnapshot(snapshot)).hasSize(appliedKeyCount - 1);
         }
         if (isPurged) {
             assertThat(consumer.store().purgeShards(List.of(0L)).join()).isTrue();
         }
         consumer.acceptPages(request, pages);
-        assertThat(scanShard(consumer.store(), 0)).hasSize(99);
+        copyMergedRuns(1);
+        assertThat(scanShard(consumer.store(), 0)).hasSize(appliedKeyCount - 1);
         assertThat(consumer.getMeter("copied.bytes") == 0).isEqualTo(isPurged);
     }
 
@@ -230,13 +220,12 @@ class RunExchangeTest {
 
     @Test
     void endsPurgeOnlyAfterCopyInProgress() {
-        applyAndSeal(100);
-        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        prepareMerge(100);
         consumer.fetchRuns(producer, 1);
         CompletableFuture<Boolean> purge = consumer.store().purgeShards(List.of(0L));
         waitUntil(() -> consumer.getMeter("compacted.bytes") > 0 && consumer.getMeter("runs") == 1);
         assertThat(purge).isNotDone();
-        waitUntil(() -> consumer.fetchRuns(producer, 1));
+        copyMergedRuns(1);
         assertThat(purge.join()).isTrue();
     }
 }

@@ -15,23 +15,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass(name = "isPartitioned={0}")
-@ValueSource(booleans = {false, true})
 final class MemtableTest {
     private static final long EXPIRY = 1;
 
     private final KeyHasher hasher = new KeyHasher(1);
-    private final Memtable memtable;
+    private final Memtable memtable = new Memtable(new ChunkPool(1024, Runnable::run), 0);
     private final ParsedSegment segment = new ParsedSegment(hasher);
-
-    MemtableTest(boolean isPartitioned) {
-        memtable = new Memtable(new ChunkPool(1024), 0, isPartitioned);
-    }
 
     @Test
     void findsNewestCellsWhileHashIndexGrows() {
@@ -43,6 +35,21 @@ final class MemtableTest {
         for (int number = 2000; number < 5000; number++) {
             assertThat(readCell(createKey(number % 3000))).isEqualTo(createCell(number));
         }
+    }
+
+    @Test
+    void findsNewestCellsOfKeysWithEqualHash() {
+        long hash = 0x1234_5678_9abc_def0L;
+        for (int number = 0; number < 60; number++) {
+            byte[] entries = encodeEntry(createKey(number % 40), number);
+            segment.parseEntries(entries);
+            segment.hashes[0] = hash;
+            memtable.appendSegment(entries, segment);
+        }
+        for (int number = 20; number < 60; number++) {
+            assertThat(readCell(createKey(number % 40), hash)).isEqualTo(createCell(number));
+        }
+        assertThat(readCell(createKey(40), hash)).isEmpty();
     }
 
     @Test
@@ -90,18 +97,26 @@ final class MemtableTest {
     }
 
     private void appendEntry(byte[] key, int value) {
-        ByteWriter writer = new ByteWriter();
-        Entries.writeKey(writer, key, 0, key.length);
-        writer.writeBytes(createCell(value));
-        byte[] entries = writer.toByteArray();
+        byte[] entries = encodeEntry(key, value);
         segment.parseEntries(entries);
         memtable.appendSegment(entries, segment);
     }
 
+    private static byte[] encodeEntry(byte[] key, int value) {
+        ByteWriter writer = new ByteWriter();
+        Entries.writeKey(writer, key, 0, key.length);
+        writer.writeBytes(createCell(value));
+        return writer.toByteArray();
+    }
+
     /** Returns an empty array if the memtable has no entry for {@code key}. */
     private byte[] readCell(byte[] key) {
+        return readCell(key, hasher.hashKey(key, 0, key.length));
+    }
+
+    private byte[] readCell(byte[] key, long hash) {
         ByteWriter cells = new ByteWriter();
-        memtable.readCell(hasher.hashKey(key, 0, key.length), key, 0, key.length, cells, false);
+        memtable.readCell(hash, key, 0, key.length, cells, false);
         return cells.toByteArray();
     }
 

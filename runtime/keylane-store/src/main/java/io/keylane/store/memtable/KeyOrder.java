@@ -1,38 +1,52 @@
 package io.keylane.store.memtable;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * The key order of one partition of a memtable. A scan sorts the entries that were appended since the previous scan and
- * merges them in, so each entry is sorted once, by a scan or by the flush. A returned array is never modified.
- * Thread-safe; a sort does not block the writer.
+ * The key order of a memtable, in one partition for each first key byte. A scan sorts the partition's entries that were
+ * appended since the previous scan and merges them in, so each entry is sorted once, by a scan or by the flush. A
+ * returned array is never modified. Thread-safe; a sort does not block the writer.
  */
-final class LazySortedIndex {
+final class KeyOrder {
+    static final int PARTITION_COUNT = 8;
+
     private final EntryArena arena;
+    private final int[][] sortedAddresses = new int[PARTITION_COUNT][0];
+    private final IntArrayList[] unsortedAddresses = new IntArrayList[PARTITION_COUNT];
+    private int lastListedAddress = EntryArena.ABSENT;
 
-    private final int partition;
-    private int[] sorted = {};
-    private int lastSortedAddress = EntryArena.ABSENT;
+    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
-    LazySortedIndex(EntryArena arena, int partition) {
+    KeyOrder(EntryArena arena) {
         this.arena = arena;
+        Arrays.setAll(unsortedAddresses, partition -> new IntArrayList());
+    }
 
-        this.partition = partition;
+    static int getPartition(byte[] key, int offset, int length) {
+        return length == 0 ? 0 : Math.min(key[offset] & 0xff, PARTITION_COUNT - 1);
     }
 
     /** Returns the address of the newest entry of each key, in key order. */
-    synchronized int[] getSortedAddresses() {
-        int lastAddress = arena.getLastAddress(partition);
-        if (lastAddress != lastSortedAddress) {
-            int[] additions = KeySorter.sortDistinct(arena, partition, lastSortedAddress, lastAddress);
-            sorted = sorted.length == 0 ? additions : mergeAdditions(additions);
-            lastSortedAddress = lastAddress;
+    synchronized int[] getSortedAddresses(int partition) {
+        int lastAddress = arena.getLastAddress();
+        if (lastAddress != lastListedAddress) {
+            prefetchSink = arena.listAddresses(lastListedAddress, lastAddress, unsortedAddresses);
+            lastListedAddress = lastAddress;
         }
-        return sorted;
+        if (!unsortedAddresses[partition].isEmpty()) {
+            int[] sorted = sortedAddresses[partition];
+            int[] additions = KeySorter.sortDistinct(arena, unsortedAddresses[partition]);
+            sortedAddresses[partition] = sorted.length == 0 ? additions : mergeAdditions(sorted, additions);
+            unsortedAddresses[partition] = new IntArrayList();
+        }
+        return sortedAddresses[partition];
     }
 
-    private int[] mergeAdditions(int[] additions) {
+    private int[] mergeAdditions(int[] sorted, int[] additions) {
         int[] merged = new int[sorted.length + additions.length];
         int mergedCount = 0;
         int next = 0;
