@@ -43,7 +43,7 @@ final class HarnessCluster {
     private static final String COORDINATOR_NAME = "coordinator";
     private static final List<NodeEndpoint> COORDINATORS = List.of(SimulatedNode.createEndpoint(COORDINATOR_NAME));
     private static final int WORKER_COUNT = 2;
-    private static final int TASKS_PER_WORKER = 2;
+    
     private static final int KEY_GROUP_COUNT = 8;
     private static final long STATE_CACHE_BYTES = 16 << 20;
 
@@ -68,7 +68,8 @@ final class HarnessCluster {
         throw new IllegalStateException("No job has started");
     };
     private String jobName = "";
-    private int replacedAttempt;
+    private int tasksPerWorker = 2;
+ private int replacedAttempt;
     private long clockMillis;
 
     HarnessCluster(long seed, long clockMillis, MemoryConnectors connectors, JobErrors errors) {
@@ -100,7 +101,7 @@ final class HarnessCluster {
                     "The job has name='%s', expected '%s'".formatted(job.getName(), jobName));
         }
         jobName = job.getName();
-        jobSupplier = () -> PreparedJob.prepareJob(job, arguments, TASKS_PER_WORKER);
+        jobSupplier = () -> PreparedJob.prepareJob(job, arguments, tasksPerWorker);
         restartWorkers();
     }
 
@@ -113,6 +114,14 @@ final class HarnessCluster {
             startStorageNode(name, disk);
         });
         restartWorkers();
+    }
+
+    void rescaleWorkers(int newTasksPerWorker) {
+        if (newTasksPerWorker < 1 || newTasksPerWorker > KEY_GROUP_COUNT / WORKER_COUNT) {
+            throw new IllegalArgumentException("tasksPerWorker=%d must be from 1 to %d".formatted(newTasksPerWorker, KEY_GROUP_COUNT / WORKER_COUNT));
+        }
+        tasksPerWorker = newTasksPerWorker;
+        crashAndRestore();
     }
 
     void advanceClock(long durationMillis) {

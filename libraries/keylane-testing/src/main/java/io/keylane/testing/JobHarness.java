@@ -98,6 +98,11 @@ public final class JobHarness {
         cluster.crashAndRestore();
     }
 
+    /** Like {@link #crashAndRestore}, but the two workers restart with 1 to 4 tasks each. They start with 2. */
+    public void rescaleWorkers(int tasksPerWorker) {
+        cluster.rescaleWorkers(tasksPerWorker);
+    }
+
     /** Processes the records so far, and continues on the stored state with another version of the job. */
     public void upgradeJob(Job job, String... arguments) {
         runUntilIdle();

@@ -1,5 +1,6 @@
 package io.keylane.protocol;
 
+import java.util.function.ToLongFunction;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.KeyFormats;
@@ -58,6 +59,11 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
     public long computeInputWatermark(String operator, long sourceWatermark) {
         OperatorTiming timing = findTiming(operator);
         return OperatorTiming.subtractDelay(sourceWatermark, timing == null ? 0 : timing.inputDelayMillis());
+    }
+
+    /** Returns the watermark up to which storage may reclaim the cells of all states, if those have expired up to {@code watermark}. */
+    public long computeCellWatermark(long watermark) {
+        return schemas.stream().mapToLong(schema -> schema.resolveTtlHistory().toCellWatermark(watermark)).reduce(watermark, Math::min);
     }
 
     /** Returns null for an unknown operator, and for one that release 0.2.0 or earlier stored. */
@@ -135,8 +141,17 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                         .formatted(names, String.join(",", names));
     }
 
-    /** Returns this catalog with the new states and formats of {@code declaredSchemas}, which must not conflict. */
+    /** Like {@link #withSchemas(List, ToLongFunction)}, for a job without watermarks and for a tool that needs only formats. */
     public StateCatalog withSchemas(List<StateSchema> declaredSchemas) {
+        return withSchemas(declaredSchemas, operator -> Long.MIN_VALUE);
+    }
+
+    /**
+     * Returns this catalog with the new states, formats and TTLs of {@code declaredSchemas}, which must not conflict.
+     *
+     * @param expiryWatermarks the highest one of each operator
+     */
+    public StateCatalog withSchemas(List<StateSchema> declaredSchemas, ToLongFunction<String> expiryWatermarks) {
         List<StateSchema> newSchemas = new ArrayList<>(schemas);
         newSchemas.replaceAll(StateSchema::markRemoved);
         List<List<String>> newFormats = new ArrayList<>(valueFormats);
@@ -151,7 +166,7 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                         stateId,
                         declared.withKeyFormats(
                                 mergeKeyFormats(stored, declared, StateSchema::keyFormat),
-                                mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat)));
+                                mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat)).continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator())));
                 newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
             }
         }
@@ -197,7 +212,7 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
             return describeChange("keyFormat", stored.keyFormat(), declared.keyFormat());
         } else if (!hasSameFormat(stored, declared, StateSchema::mapKeyFormat)) {
             return describeChange("mapKeyFormat", stored.mapKeyFormat(), declared.mapKeyFormat());
-        } else if (stored.hasFullHistory() && stored.ttlMillis() != declared.ttlMillis()) {
+        } else if (!stored.acceptsTtl(declared.ttlMillis())) {
             return describeChange("ttl", describeTtl(stored), describeTtl(declared))
                     + ". Export and import the state to apply that to its entries";
         }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRemoved in a catalog, whether the job no longer declares the state; among a job's declarations, it marks the
  *     confirmation that the source, operator or state named by {@code operator} may be missing
  * @param timing only for {@link Kind#TIMERS}; null if release 0.2.0 or earlier stored the schema
+ * @param ttlChanges null in a declaration, and unless the TTL has changed
  */
 public record StateSchema(
         String operator,
@@ -31,7 +32,12 @@ public record StateSchema(
         String valueFormat,
         long ttlMillis,
         boolean isRemoved,
-        @Nullable OperatorTiming timing) {
+        @Nullable OperatorTiming timing, @Nullable TtlHistory ttlChanges) {
+    /** Creates a schema without {@code ttlChanges}. */
+    public StateSchema(String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat, long ttlMillis, boolean isRemoved, @Nullable OperatorTiming timing) {
+        this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, null);
+    }
+
     /** Creates a schema without {@code timing}. */
     public StateSchema(
             String operator,
@@ -105,11 +111,26 @@ public record StateSchema(
 
     public StateSchema withKeyFormats(String newKeyFormat, String newMapKeyFormat) {
         return new StateSchema(
-                operator, state, kind, newKeyFormat, newMapKeyFormat, valueFormat, ttlMillis, isRemoved, timing);
+                operator, state, kind, newKeyFormat, newMapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, ttlChanges);
     }
 
     StateSchema markRemoved() {
-        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing);
+        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing, ttlChanges);
+    }
+
+    public TtlHistory resolveTtlHistory() {
+        return ttlChanges == null ? TtlHistory.UNCHANGED : ttlChanges;
+    }
+
+    /** Returns whether the stored cells can have {@code newTtlMillis}: the present TTL, or a finite one of at least the first. */
+    boolean acceptsTtl(long newTtlMillis) {
+        return !hasFullHistory() || newTtlMillis == ttlMillis || (newTtlMillis != State.NO_EXPIRY && newTtlMillis >= ttlMillis - resolveTtlHistory().getAddedMillis());
+    }
+
+    /** Returns this declaration as the successor of {@code stored}, whose state has expired up to {@code watermark}. */
+    StateSchema continueTtlHistory(StateSchema stored, long watermark) {
+        TtlHistory history = stored.hasFullHistory() && stored.ttlMillis != ttlMillis ? stored.resolveTtlHistory().addChange(watermark, ttlMillis - stored.ttlMillis) : stored.ttlChanges;
+        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, history);
     }
 
     /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */

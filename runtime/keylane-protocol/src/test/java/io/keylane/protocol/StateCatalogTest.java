@@ -1,5 +1,6 @@
 package io.keylane.protocol;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -82,10 +83,22 @@ class StateCatalogTest {
     private final StateCatalog catalog = new StateCatalog(declareState("card", "profile", FULL, 100));
 
     @ParameterizedTest
-    @ValueSource(longs = {10, 10_000, Long.MAX_VALUE})
-    void refusesChangedTtl(long ttlMillis) {
+    @ValueSource(longs = {10, 99, Long.MAX_VALUE})
+ void refusesShorterOrRemovedTtl(long ttlMillis) {
         assertThat(catalog.findConflict(declareState("card", "profile", FULL, ttlMillis)))
                 .contains("stored with ttl='100 ms'");
+    }
+
+    @Test
+    void extendsLiveCellsByLongerTtlUntilItIsRolledBack() {
+        List<StateSchema> longer = declareState("card", "profile", FULL, 1000);
+        assertThat(catalog.findConflict(longer)).isNull();
+        StateCatalog extended = catalog.withSchemas(longer, operator -> 5000).withSchemas(longer, operator -> 5500);
+
+        assertThat(LongStream.of(4000, 5000, 5900, 6000).map(extended::computeCellWatermark)).containsExactly(4000L, 5000L, 5000L, 5100L);
+        assertThat(extended.findConflict(declareState("card", "profile", FULL, 99))).contains("ttl='1000 ms'");
+        assertThat(extended.findConflict(catalog.schemas())).isNull();
+        assertThat(extended.withSchemas(catalog.schemas(), operator -> 5500).computeCellWatermark(5500)).isEqualTo(5500);
     }
 
     /** Expected to fail: the equality of two functions is undecidable, so a schema describes only the duration. */

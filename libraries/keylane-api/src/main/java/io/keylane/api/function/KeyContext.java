@@ -1,5 +1,6 @@
 package io.keylane.api.function;
 
+import io.keylane.api.state.State;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
@@ -105,6 +106,14 @@ public interface KeyContext<O> extends StateReader, Output<O> {
      * For a timer it is the timer's time minus 1, or the watermark of the callback that set it if that is later.
      */
     long getWatermark();
+
+    /**
+     * Returns the watermark up to which the entries of {@code state} have expired. It is {@link #getWatermark}, except that the end of
+     * bounded input does not raise it, and that it is higher until a longer TTL has taken full effect.
+     */
+    default long getExpiryWatermark(State<?> state) {
+        return getWatermark();
+    }
 
     /**
      * Returns the highest {@link KeyedFunction#getCleanupWatermark} of this operator before the last restart, in any version

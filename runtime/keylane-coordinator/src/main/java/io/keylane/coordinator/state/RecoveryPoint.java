@@ -139,6 +139,12 @@ public record RecoveryPoint(
         return EventTimeState.resolveState(eventTime, keyGroupWatermarks);
     }
 
+    /** Returns the highest watermark at which the state of {@code operator} is expired in any key group. */
+    public long computeMaxExpiryWatermark(String operator) {
+        EventTimeState state = getEventTime();
+        return IntStream.range(0, keyGroupWatermarks.length).mapToLong(keyGroup -> state.getExpiryWatermark(operator, keyGroup, keyGroupWatermarks)).reduce(Long.MIN_VALUE, Math::max);
+    }
+
     public JobWatermarks getWatermarks() {
         return new JobWatermarks(positions, keyGroupWatermarks, getEventTime());
     }

@@ -72,11 +72,11 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         PendingAggregate<I, A, R> aggregate = findAggregate(state);
         if (aggregate == null) {
             Invocation invocation = getInvocation();
-            Serializer<A> serializer = writeStateKey(state).valueSerializer();
+            BoundState<A> bound = writeStateKey(state);
             aggregate = new PendingAggregate<>(
                     invocation,
                     state,
-                    loader.requestEntryOnce(invocation, getWriteSet(), keyWriter.toByteArray(), serializer));
+                    loader.requestEntryOnce(invocation, getWriteSet(), keyWriter.toByteArray(), bound.valueSerializer(), bound.ttl()));
             getDeferredWork().addAggregate(aggregate);
         }
         aggregate.addValue(value);
@@ -162,6 +162,10 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     @Override
     public long getWatermark() {
         return getInvocation().watermark;
+    }
+
+    @Override
+    public long getExpiryWatermark(State<?> state) { return getInvocation().key.operator.computeExpiryWatermark(state, getInvocation().expiryWatermark);
     }
 
     @Override
@@ -280,7 +284,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
             services.watermarks.recordEntryTime(
                     Math.max(expiry, Long.MIN_VALUE + state.getTtlMillis()) - state.getTtlMillis());
         }
-        Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, valueWriter.getSize(), expiry);
+        Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, valueWriter.getSize(), bound.ttl().toCellExpiry(expiry));
         checkGrowth();
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.protocol.TtlHistory;
 import io.keylane.api.function.Output;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
@@ -21,7 +22,7 @@ public final class KeyedOperator {
             State<V> state,
             int id,
             Serializer<V> valueSerializer,
-            @Nullable Serializer<?> mapKeySerializer) {
+            @Nullable Serializer<?> mapKeySerializer, TtlHistory ttl) {
         @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
         Serializer<Object> getMapKeySerializer() {
             return (Serializer<Object>) Objects.requireNonNull(mapKeySerializer);
@@ -96,12 +97,18 @@ public final class KeyedOperator {
                 .formatted(operation.name(), state.getName()));
     }
 
+    /** Returns the watermark with which the results of {@link State#computeExpiry} are compared. */
+    long computeExpiryWatermark(State<?> state, long watermark) {
+        TtlHistory ttl = getBoundState(state).ttl();
+        return ttl.fromCellTime(ttl.toCellWatermark(watermark));
+    }
+
     private static <V> BoundState<V> bindState(StateCatalog catalog, String operatorName, State<V> state) {
         int stateId = catalog.getStateId(operatorName, state.getName());
         return new BoundState<>(
                 state,
                 stateId,
                 catalog.bindSerializer(stateId, state.getValueSerializer()),
-                state instanceof MapState<?, ?> map ? catalog.bindMapKeySerializer(stateId, map) : null);
+                state instanceof MapState<?, ?> map ? catalog.bindMapKeySerializer(stateId, map) : null, catalog.schemas().get(stateId).resolveTtlHistory());
     }
 }

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.protocol.TtlHistory;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.Codecs;
@@ -41,6 +42,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     private final Serializer<V> serializer;
     private final PageRequest<E> request;
     private final byte[] prefix;
+ private final TtlHistory ttl;
 
     /** The ranges of storage keys that the invocation removed before the request. */
     private final List<KeyRange> removedRanges;
@@ -87,7 +89,8 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         this.state = state;
         this.request = request;
         serializer = invocation.key.operator.getBoundState(state).valueSerializer();
-        neededCount = (int) Math.min(Integer.MAX_VALUE, request.maxElementCount() + 1L);
+        ttl = invocation.key.operator.getBoundState(state).ttl();
+ neededCount = (int) Math.min(Integer.MAX_VALUE, request.maxElementCount() + 1L);
         boolean isCleared = writeSet != null && writeSet.isCleared(prefix);
         CollectionId id = new CollectionId(invocation.key.shard, prefix);
         this.prefix = prefix;
@@ -105,7 +108,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     /** Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. */
     boolean readEntries(long watermark, long earlierPageBytes, Runnable onComplete) {
         maxEntryBytes = Math.max(0, maxPageBytes - earlierPageBytes);
-        if (!storedEntries.readEntries(watermark, reservation, onComplete)) {
+        if (!storedEntries.readEntries(ttl.toCellWatermark(watermark), reservation, onComplete)) {
             return false;
         }
         if (!ownWrites.isEmpty()) {
@@ -199,7 +202,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         EntryCursor cursor = new EntryCursor();
         for (Map.Entry<byte[], byte[]> write : cells.entrySet()) {
             cursor.readCell(new ByteReader(write.getValue()));
-            boolean isLive = cursor.isLive(invocation.expiryWatermark);
+            boolean isLive = cursor.isLive(ttl.toCellWatermark(invocation.expiryWatermark));
             ownWrites.put(
                     Arrays.copyOfRange(write.getKey(), prefix.length, write.getKey().length),
                     isLive ? Cell.copyCell(write.getValue(), cursor) : null);

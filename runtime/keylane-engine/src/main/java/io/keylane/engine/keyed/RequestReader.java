@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.protocol.TtlHistory;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
@@ -113,7 +114,7 @@ class RequestReader implements StateReader {
     final StateFuture<byte[]> readProcessingTimer(Timer timer) {
         writeTimerKey(timer.timeMillis(), timer.tag(), TimeDomain.PROCESSING_TIME);
         return loader.requestEntry(
-                getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), Serializers.BYTES);
+                getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), Serializers.BYTES, TtlHistory.UNCHANGED);
     }
 
     final Invocation getInvocation() {
@@ -151,6 +152,6 @@ class RequestReader implements StateReader {
         SizeLimits.checkReadCount(++getInvocation().pointReadCount, services.budget.getMaxReadCount());
 
         return loader.requestEntry(
-                getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), state.valueSerializer());
+                getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), state.valueSerializer(), state.ttl());
     }
 }

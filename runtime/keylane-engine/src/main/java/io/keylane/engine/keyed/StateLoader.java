@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.protocol.TtlHistory;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
@@ -67,8 +68,7 @@ final class StateLoader {
     }
 
     <V> StateFuture<V> requestEntry(
-            Invocation invocation, @Nullable WriteSet writeSet, byte[] key, Serializer<V> serializer) {
-        StateRead<V> read = new StateRead<>(this, invocation, key, serializer);
+            Invocation invocation, @Nullable WriteSet writeSet, byte[] key, Serializer<V> serializer, TtlHistory ttl) { StateRead<V> read = new StateRead<>(this, invocation, key, serializer, ttl);
         invocation.lastRead = read;
         byte[] ownCell = writeSet == null ? null : writeSet.findCell(key);
         if (ownCell != null) {
@@ -150,15 +150,14 @@ final class StateLoader {
     /** Like {@link #requestEntry}, but reuses an earlier read of the invocation, whose cell may not be cached yet. */
     @SuppressWarnings("unchecked") // Equal keys belong to the same state.
     <V> StateFuture<V> requestEntryOnce(
-            Invocation invocation, WriteSet writeSet, byte[] key, Serializer<V> serializer) {
-        if (writeSet.findCell(key) == null) {
+            Invocation invocation, WriteSet writeSet, byte[] key, Serializer<V> serializer, TtlHistory ttl) { if (writeSet.findCell(key) == null) {
             for (StateRead<?> read = invocation.lastRead; read != null; read = read.previousRead) {
                 if (Arrays.equals(read.key, key)) {
                     return (StateFuture<V>) read;
                 }
             }
         }
-        return requestEntry(invocation, writeSet, key, serializer);
+        return requestEntry(invocation, writeSet, key, serializer, ttl);
     }
 
     /** Counts the memory of pages like that of fetched cells. A negative {@code byteCount} releases it. */
@@ -201,7 +200,7 @@ final class StateLoader {
                     read.cellLength);
         }
         cell.readCell(cellReader);
-        return cell.isLive(read.invocation.expiryWatermark)
+        return cell.isLive(read.ttl.toCellWatermark(read.invocation.expiryWatermark))
                 ? Codecs.readStoredValue(
                         serializer,
                         cellReader.reset(cellReader.getArray(), cell.getValueOffset(), cell.getValueLength()))

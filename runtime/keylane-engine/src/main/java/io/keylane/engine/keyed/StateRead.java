@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.protocol.TtlHistory;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
@@ -27,6 +28,7 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     final Invocation invocation;
     final byte[] key;
     final int hash;
+    final TtlHistory ttl;
     final @Nullable StateRead<?> previousRead;
     Status status = Status.REQUESTED;
 
@@ -41,7 +43,8 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     private final Serializer<V> serializer;
     private final int callbackCountAtRequest;
 
-    StateRead(StateLoader loader, Invocation invocation, byte[] key, Serializer<V> serializer) {
+    StateRead(StateLoader loader, Invocation invocation, byte[] key, Serializer<V> serializer, TtlHistory ttl) {
+ this.ttl = ttl;
         this.loader = loader;
         this.invocation = invocation;
         this.key = key;

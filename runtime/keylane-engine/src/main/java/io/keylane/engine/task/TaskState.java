@@ -106,7 +106,7 @@ final class TaskState {
                 epoch.getNumber(),
                 epoch.getPositions(),
                 cursor.watermark(),
-                expiryWatermark,
+ catalog.computeCellWatermark(expiryWatermark),
                 segments,
                 outbox,
                 summary));

@@ -1,5 +1,6 @@
 package io.keylane.stateclient.lookup;
 
+import io.keylane.protocol.StateSchema;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.EntryCursor;
@@ -31,14 +32,14 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
         for (int count = 0; count <= index; count++) {
             cursor.readCell(cells);
         }
-        return cursor.isLive(getExpiryWatermark(selection.valueStateIds()[index]))
+        return cursor.isLive(getCellWatermark(selection.valueStateIds()[index]))
                 ? Arrays.copyOfRange(result.cells(), cursor.getValueOffset(), cells.getPosition())
                 : null;
     }
 
     /** Returns the page of the state at {@code index} of the selection's collections. */
     public ElementPage getPage(int index) {
-        long watermark = getExpiryWatermark(selection.collectionStateIds()[index]);
+        long watermark = getCellWatermark(selection.collectionStateIds()[index]);
         EntryPage page = result.pages().get(index);
         List<Element> elements = new ArrayList<>();
         EntryCursor cursor = new EntryCursor();
@@ -56,8 +57,13 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
         return new ElementPage(elements, page.isLast() ? null : Arrays.copyOf(mapKey, mapKey.length + 1));
     }
 
-    private long getExpiryWatermark(int stateId) {
-        return view.getExpiryWatermark(
-                view.getLayout().catalog().schemas().get(stateId).operator(), shard);
+    /** Returns what {@code KeyContext.getExpiryWatermark} does. */
+    public long getExpiryWatermark(int stateId) {
+        return view.getLayout().catalog().schemas().get(stateId).resolveTtlHistory().fromCellTime(getCellWatermark(stateId));
+    }
+
+    private long getCellWatermark(int stateId) {
+        StateSchema schema = view.getLayout().catalog().schemas().get(stateId);
+        return schema.resolveTtlHistory().toCellWatermark(view.getExpiryWatermark(schema.operator(), shard));
     }
 }

@@ -28,7 +28,7 @@ final class EntryRenderer {
             }
             format.value().writeField(generator, "value", entry.value());
             if (entry.expiry() != State.NO_EXPIRY) {
-                generator.writeNumberField("expiry", entry.expiry());
+                generator.writeNumberField("expiry", format.schema().resolveTtlHistory().fromCellTime(entry.expiry()));
             }
         }
         if (!format.isDeclared()) {
