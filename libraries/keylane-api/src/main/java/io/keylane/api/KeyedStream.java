@@ -8,6 +8,9 @@ import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.TwoInputFunction;
 import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.graph.Operation;
+import io.keylane.api.rolling.RollingFunction;
+import io.keylane.api.rolling.RollingState;
+import io.keylane.api.rolling.RollingValues;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
 import io.keylane.api.window.WindowedStream;
@@ -15,6 +18,7 @@ import io.keylane.api.window.Windows;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -79,6 +83,12 @@ public final class KeyedStream<K, T> {
     /** Groups each key's records into windows. {@code eventTimeMillis} must follow the time of the job's watermark. */
     public WindowedStream<K, T> window(Windows windows, ToLongFunction<? super T> eventTimeMillis) {
         return new WindowedStream<>(this, windows, eventTimeMillis);
+    }
+
+    /** Adds each record to {@code state}, and emits what {@code mapper} returns for it and the windows that end at its time. */
+    public <O> DataStream<O> aggregateRolling(
+            String name, RollingState<T> state, BiFunction<? super T, RollingValues, ? extends O> mapper) {
+        return process(name, new RollingFunction<K, T, O>(state, mapper));
     }
 
     public Serializer<T> getRecordSerializer() {

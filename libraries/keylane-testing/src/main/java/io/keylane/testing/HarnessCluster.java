@@ -43,7 +43,7 @@ final class HarnessCluster {
     private static final String COORDINATOR_NAME = "coordinator";
     private static final List<NodeEndpoint> COORDINATORS = List.of(SimulatedNode.createEndpoint(COORDINATOR_NAME));
     private static final int WORKER_COUNT = 2;
-    
+
     private static final int KEY_GROUP_COUNT = 8;
     private static final long STATE_CACHE_BYTES = 16 << 20;
 
@@ -69,7 +69,7 @@ final class HarnessCluster {
     };
     private String jobName = "";
     private int tasksPerWorker = 2;
- private int replacedAttempt;
+    private int replacedAttempt;
     private long clockMillis;
 
     HarnessCluster(long seed, long clockMillis, MemoryConnectors connectors, JobErrors errors) {
@@ -118,7 +118,8 @@ final class HarnessCluster {
 
     void rescaleWorkers(int newTasksPerWorker) {
         if (newTasksPerWorker < 1 || newTasksPerWorker > KEY_GROUP_COUNT / WORKER_COUNT) {
-            throw new IllegalArgumentException("tasksPerWorker=%d must be from 1 to %d".formatted(newTasksPerWorker, KEY_GROUP_COUNT / WORKER_COUNT));
+            throw new IllegalArgumentException("tasksPerWorker=%d must be from 1 to %d"
+                    .formatted(newTasksPerWorker, KEY_GROUP_COUNT / WORKER_COUNT));
         }
         tasksPerWorker = newTasksPerWorker;
         crashAndRestore();

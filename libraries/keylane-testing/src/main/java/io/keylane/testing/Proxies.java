@@ -17,7 +17,8 @@ final class Proxies {
             "isSpeculative",
             "countRecord",
             "runOutputStep",
-            "removeRange", "getExpiryWatermark");
+            "removeRange",
+            "getExpiryWatermark");
 
     private Proxies() {}
 

@@ -1,19 +1,20 @@
 package io.keylane.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.api.function.Callback;
-import java.time.Duration;
 import io.keylane.api.function.KeyedFunction;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
-import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
-import io.keylane.api.function.StateReader;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.testing.TestJob.Event;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class LongerTtlTest {
     private static final long STEP_MILLIS = 50;
@@ -31,9 +32,17 @@ class LongerTtlTest {
         @Override
         public Callback<Object> processRecord(String key, Event event, StateReader reader) {
             var paged = reader.readRange(times, MapRange.atLeast(0L));
-            var keyed = listTimes(0, event.timeMillis()).stream().map(time -> reader.read(times, time)).toList();
+            var keyed = listTimes(0, event.timeMillis()).stream()
+                    .map(time -> reader.read(times, time))
+                    .toList();
             return context -> {
-                context.emit(new Observation(event.timeMillis(), paged.get().stream().map(Map.Entry::getValue).toList(), keyed.stream().map(future -> future.getOrDefault(-1L)).filter(time -> time >= 0).toList()));
+                context.emit(new Observation(
+                        event.timeMillis(),
+                        paged.get().stream().map(Map.Entry::getValue).toList(),
+                        keyed.stream()
+                                .map(future -> future.getOrDefault(-1L))
+                                .filter(time -> time >= 0)
+                                .toList()));
                 context.put(times, event.timeMillis(), event.timeMillis());
             };
         }
@@ -55,15 +64,20 @@ class LongerTtlTest {
         assertThat(harness.getOutput(Observation.class)).hasSize(60).allSatisfy(observation -> {
             long timeMillis = observation.timeMillis();
             long firstMillis = Math.max(Math.min(timeMillis, UPGRADE_MILLIS + STEP_MILLIS) - 200, timeMillis - 1200);
-            assertThat(observation.paged()).isEqualTo(observation.keyed()).isEqualTo(listTimes(Math.max(0, firstMillis), timeMillis));
+            assertThat(observation.paged())
+                    .isEqualTo(observation.keyed())
+                    .isEqualTo(listTimes(Math.max(0, firstMillis), timeMillis));
         });
     }
 
     private static List<Long> listTimes(long firstMillis, long endMillis) {
-        return LongStream.iterate(firstMillis, time -> time < endMillis, time -> time + STEP_MILLIS).boxed().toList();
+        return LongStream.iterate(firstMillis, time -> time < endMillis, time -> time + STEP_MILLIS)
+                .boxed()
+                .toList();
     }
 
     private static TestJob createJob(long ttlMillis) {
-        return new TestJob(() -> new TimeRecorder(MapState.declare("times", Serializers.LONG, Serializers.LONG).withTtl(Duration.ofMillis(ttlMillis), time -> time)));
+        return new TestJob(() -> new TimeRecorder(MapState.declare("times", Serializers.LONG, Serializers.LONG)
+                .withTtl(Duration.ofMillis(ttlMillis), time -> time)));
     }
 }

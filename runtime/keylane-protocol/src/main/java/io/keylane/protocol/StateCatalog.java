@@ -1,6 +1,5 @@
 package io.keylane.protocol;
 
-import java.util.function.ToLongFunction;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.KeyFormats;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +63,9 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
 
     /** Returns the watermark up to which storage may reclaim the cells of all states, if those have expired up to {@code watermark}. */
     public long computeCellWatermark(long watermark) {
-        return schemas.stream().mapToLong(schema -> schema.resolveTtlHistory().toCellWatermark(watermark)).reduce(watermark, Math::min);
+        return schemas.stream()
+                .mapToLong(schema -> schema.resolveTtlHistory().toCellWatermark(watermark))
+                .reduce(watermark, Math::min);
     }
 
     /** Returns null for an unknown operator, and for one that release 0.2.0 or earlier stored. */
@@ -165,8 +167,9 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                 newSchemas.set(
                         stateId,
                         declared.withKeyFormats(
-                                mergeKeyFormats(stored, declared, StateSchema::keyFormat),
-                                mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat)).continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator())));
+                                        mergeKeyFormats(stored, declared, StateSchema::keyFormat),
+                                        mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat))
+                                .continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator())));
                 newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
             }
         }

@@ -32,9 +32,19 @@ public record StateSchema(
         String valueFormat,
         long ttlMillis,
         boolean isRemoved,
-        @Nullable OperatorTiming timing, @Nullable TtlHistory ttlChanges) {
+        @Nullable OperatorTiming timing,
+        @Nullable TtlHistory ttlChanges) {
     /** Creates a schema without {@code ttlChanges}. */
-    public StateSchema(String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat, long ttlMillis, boolean isRemoved, @Nullable OperatorTiming timing) {
+    public StateSchema(
+            String operator,
+            String state,
+            Kind kind,
+            String keyFormat,
+            String mapKeyFormat,
+            String valueFormat,
+            long ttlMillis,
+            boolean isRemoved,
+            @Nullable OperatorTiming timing) {
         this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, null);
     }
 
@@ -111,11 +121,21 @@ public record StateSchema(
 
     public StateSchema withKeyFormats(String newKeyFormat, String newMapKeyFormat) {
         return new StateSchema(
-                operator, state, kind, newKeyFormat, newMapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, ttlChanges);
+                operator,
+                state,
+                kind,
+                newKeyFormat,
+                newMapKeyFormat,
+                valueFormat,
+                ttlMillis,
+                isRemoved,
+                timing,
+                ttlChanges);
     }
 
     StateSchema markRemoved() {
-        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing, ttlChanges);
+        return new StateSchema(
+                operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing, ttlChanges);
     }
 
     public TtlHistory resolveTtlHistory() {
@@ -124,13 +144,19 @@ public record StateSchema(
 
     /** Returns whether the stored cells can have {@code newTtlMillis}: the present TTL, or a finite one of at least the first. */
     boolean acceptsTtl(long newTtlMillis) {
-        return !hasFullHistory() || newTtlMillis == ttlMillis || (newTtlMillis != State.NO_EXPIRY && newTtlMillis >= ttlMillis - resolveTtlHistory().getAddedMillis());
+        return !hasFullHistory()
+                || newTtlMillis == ttlMillis
+                || (newTtlMillis != State.NO_EXPIRY
+                        && newTtlMillis >= ttlMillis - resolveTtlHistory().getAddedMillis());
     }
 
     /** Returns this declaration as the successor of {@code stored}, whose state has expired up to {@code watermark}. */
     StateSchema continueTtlHistory(StateSchema stored, long watermark) {
-        TtlHistory history = stored.hasFullHistory() && stored.ttlMillis != ttlMillis ? stored.resolveTtlHistory().addChange(watermark, ttlMillis - stored.ttlMillis) : stored.ttlChanges;
-        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, history);
+        TtlHistory history = stored.hasFullHistory() && stored.ttlMillis != ttlMillis
+                ? stored.resolveTtlHistory().addChange(watermark, ttlMillis - stored.ttlMillis)
+                : stored.ttlChanges;
+        return new StateSchema(
+                operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, history);
     }
 
     /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */

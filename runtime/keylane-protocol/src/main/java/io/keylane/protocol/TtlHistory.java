@@ -1,8 +1,9 @@
 package io.keylane.protocol;
 
-import java.util.List;
 import io.keylane.api.state.State;
+import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * The changes of one state's time to live. Its cells keep the expiry times of the first TTL, and are compared with a watermark that
  * trails by the added time, so no cell is rewritten.
@@ -14,7 +15,8 @@ public record TtlHistory(List<Change> changes) {
     public record Change(long watermark, long addedMillis) {}
 
     TtlHistory addChange(long watermark, long addedMillis) {
-        return new TtlHistory(Stream.concat(changes.stream(), Stream.of(new Change(watermark, addedMillis))).toList());
+        return new TtlHistory(Stream.concat(changes.stream(), Stream.of(new Change(watermark, addedMillis)))
+                .toList());
     }
 
     /** Returns by how much the current TTL exceeds the first one. It is not negative. */
@@ -35,7 +37,8 @@ public record TtlHistory(List<Change> changes) {
     public long toCellWatermark(long watermark) {
         for (int index = changes.size() - 1; index >= 0; index--) {
             Change change = changes.get(index);
-            watermark = Math.max(Math.min(watermark, change.watermark()), subtractSaturating(watermark, change.addedMillis()));
+            watermark = Math.max(
+                    Math.min(watermark, change.watermark()), subtractSaturating(watermark, change.addedMillis()));
         }
         return watermark;
     }
@@ -49,6 +52,9 @@ public record TtlHistory(List<Change> changes) {
         if (timeMillis == Long.MIN_VALUE) {
             return timeMillis;
         }
-        return (durationMillis >= 0 ? Math.max(timeMillis, Long.MIN_VALUE + durationMillis) : Math.min(timeMillis, State.NO_EXPIRY - 1 + durationMillis)) - durationMillis;
+        return (durationMillis >= 0
+                        ? Math.max(timeMillis, Long.MIN_VALUE + durationMillis)
+                        : Math.min(timeMillis, State.NO_EXPIRY - 1 + durationMillis))
+                - durationMillis;
     }
 }

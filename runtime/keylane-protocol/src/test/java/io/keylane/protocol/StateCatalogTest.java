@@ -1,6 +1,5 @@
 package io.keylane.protocol;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -17,6 +16,7 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +84,7 @@ class StateCatalogTest {
 
     @ParameterizedTest
     @ValueSource(longs = {10, 99, Long.MAX_VALUE})
- void refusesShorterOrRemovedTtl(long ttlMillis) {
+    void refusesShorterOrRemovedTtl(long ttlMillis) {
         assertThat(catalog.findConflict(declareState("card", "profile", FULL, ttlMillis)))
                 .contains("stored with ttl='100 ms'");
     }
@@ -95,10 +95,13 @@ class StateCatalogTest {
         assertThat(catalog.findConflict(longer)).isNull();
         StateCatalog extended = catalog.withSchemas(longer, operator -> 5000).withSchemas(longer, operator -> 5500);
 
-        assertThat(LongStream.of(4000, 5000, 5900, 6000).map(extended::computeCellWatermark)).containsExactly(4000L, 5000L, 5000L, 5100L);
-        assertThat(extended.findConflict(declareState("card", "profile", FULL, 99))).contains("ttl='1000 ms'");
+        assertThat(LongStream.of(4000, 5000, 5900, 6000).map(extended::computeCellWatermark))
+                .containsExactly(4000L, 5000L, 5000L, 5100L);
+        assertThat(extended.findConflict(declareState("card", "profile", FULL, 99)))
+                .contains("ttl='1000 ms'");
         assertThat(extended.findConflict(catalog.schemas())).isNull();
-        assertThat(extended.withSchemas(catalog.schemas(), operator -> 5500).computeCellWatermark(5500)).isEqualTo(5500);
+        assertThat(extended.withSchemas(catalog.schemas(), operator -> 5500).computeCellWatermark(5500))
+                .isEqualTo(5500);
     }
 
     /** Expected to fail: the equality of two functions is undecidable, so a schema describes only the duration. */

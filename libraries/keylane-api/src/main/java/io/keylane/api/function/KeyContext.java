@@ -1,6 +1,5 @@
 package io.keylane.api.function;
 
-import io.keylane.api.state.State;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
@@ -8,6 +7,7 @@ import io.keylane.api.state.ListState;
 import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
+import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
 import java.util.function.Supplier;
 

@@ -9,7 +9,7 @@ public interface AggregateFunction<I, A, R> {
 
     R getResult(A accumulator);
 
-    /** Combines the accumulators of two sessions, the earlier one first. Only session windows call it. */
+    /** Combines the accumulators of two sessions, the earlier one first. See also {@link MergeableFunction}. */
     default A merge(A first, A second) {
         throw new UnsupportedOperationException(
                 getClass().getName() + " must override merge to aggregate session windows");

@@ -171,7 +171,8 @@ final class AttemptScheduler {
                 tracker::isAlignmentFinished);
         return new StartAttempt(
                 context.settings.checkpoints().mode().isElastic(attempt) ? attempt.withElasticEpochs() : attempt,
-                job.storedCatalog().withSchemas(registrations.get(0).schemas(), job.recoveryPoint()::computeMaxExpiryWatermark),
+                job.storedCatalog()
+                        .withSchemas(registrations.get(0).schemas(), job.recoveryPoint()::computeMaxExpiryWatermark),
                 tracker.declineAll(job, "The attempt ended: " + cause),
                 exclusions.listUnrecordedIncidents(job));
     }

@@ -13,7 +13,6 @@ import io.keylane.api.function.UnattributedException;
 import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.ListState;
@@ -76,7 +75,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
             aggregate = new PendingAggregate<>(
                     invocation,
                     state,
-                    loader.requestEntryOnce(invocation, getWriteSet(), keyWriter.toByteArray(), bound.valueSerializer(), bound.ttl()));
+                    loader.requestEntryOnce(
+                            invocation, getWriteSet(), keyWriter.toByteArray(), bound.valueSerializer(), bound.ttl()));
             getDeferredWork().addAggregate(aggregate);
         }
         aggregate.addValue(value);
@@ -165,7 +165,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     @Override
-    public long getExpiryWatermark(State<?> state) { return getInvocation().key.operator.computeExpiryWatermark(state, getInvocation().expiryWatermark);
+    public long getExpiryWatermark(State<?> state) {
+        return getInvocation().key.operator.computeExpiryWatermark(state, getInvocation().expiryWatermark);
     }
 
     @Override
@@ -284,7 +285,12 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
             services.watermarks.recordEntryTime(
                     Math.max(expiry, Long.MIN_VALUE + state.getTtlMillis()) - state.getTtlMillis());
         }
-        Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, valueWriter.getSize(), bound.ttl().toCellExpiry(expiry));
+        Entries.writeCell(
+                beginEntry(),
+                valueWriter.getArray(),
+                0,
+                valueWriter.getSize(),
+                bound.ttl().toCellExpiry(expiry));
         checkGrowth();
     }
 

@@ -1,6 +1,5 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.protocol.TtlHistory;
 import io.keylane.api.function.Output;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
@@ -10,6 +9,7 @@ import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.TtlHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,8 @@ public final class KeyedOperator {
             State<V> state,
             int id,
             Serializer<V> valueSerializer,
-            @Nullable Serializer<?> mapKeySerializer, TtlHistory ttl) {
+            @Nullable Serializer<?> mapKeySerializer,
+            TtlHistory ttl) {
         @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
         Serializer<Object> getMapKeySerializer() {
             return (Serializer<Object>) Objects.requireNonNull(mapKeySerializer);
@@ -109,6 +110,7 @@ public final class KeyedOperator {
                 state,
                 stateId,
                 catalog.bindSerializer(stateId, state.getValueSerializer()),
-                state instanceof MapState<?, ?> map ? catalog.bindMapKeySerializer(stateId, map) : null, catalog.schemas().get(stateId).resolveTtlHistory());
+                state instanceof MapState<?, ?> map ? catalog.bindMapKeySerializer(stateId, map) : null,
+                catalog.schemas().get(stateId).resolveTtlHistory());
     }
 }

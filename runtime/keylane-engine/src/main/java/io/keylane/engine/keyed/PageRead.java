@@ -1,6 +1,5 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.protocol.TtlHistory;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.Codecs;
@@ -18,6 +17,7 @@ import io.keylane.engine.collection.CollectionView;
 import io.keylane.engine.collection.KeyRange;
 import io.keylane.engine.collection.RangeReader;
 import io.keylane.engine.collection.ScanBudget;
+import io.keylane.protocol.TtlHistory;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     private final Serializer<V> serializer;
     private final PageRequest<E> request;
     private final byte[] prefix;
- private final TtlHistory ttl;
+    private final TtlHistory ttl;
 
     /** The ranges of storage keys that the invocation removed before the request. */
     private final List<KeyRange> removedRanges;
@@ -90,7 +90,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         this.request = request;
         serializer = invocation.key.operator.getBoundState(state).valueSerializer();
         ttl = invocation.key.operator.getBoundState(state).ttl();
- neededCount = (int) Math.min(Integer.MAX_VALUE, request.maxElementCount() + 1L);
+        neededCount = (int) Math.min(Integer.MAX_VALUE, request.maxElementCount() + 1L);
         boolean isCleared = writeSet != null && writeSet.isCleared(prefix);
         CollectionId id = new CollectionId(invocation.key.shard, prefix);
         this.prefix = prefix;

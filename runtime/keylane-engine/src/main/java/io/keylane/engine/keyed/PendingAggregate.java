@@ -50,7 +50,9 @@ final class PendingAggregate<I, A, R> {
 
     private @Nullable A discardIfExpired(@Nullable A accumulator) {
         return accumulator != null
-                        && EntryCursor.isUnexpired(state.computeExpiry(accumulator), invocation.key.operator.computeExpiryWatermark(state, invocation.expiryWatermark))
+                        && EntryCursor.isUnexpired(
+                                state.computeExpiry(accumulator),
+                                invocation.key.operator.computeExpiryWatermark(state, invocation.expiryWatermark))
                 ? accumulator
                 : null;
     }

@@ -1,6 +1,5 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.protocol.TtlHistory;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
@@ -16,6 +15,7 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import io.keylane.engine.keyed.KeyedOperator.BoundState;
+import io.keylane.protocol.TtlHistory;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.Map;
 import java.util.Objects;
@@ -114,7 +114,11 @@ class RequestReader implements StateReader {
     final StateFuture<byte[]> readProcessingTimer(Timer timer) {
         writeTimerKey(timer.timeMillis(), timer.tag(), TimeDomain.PROCESSING_TIME);
         return loader.requestEntry(
-                getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), Serializers.BYTES, TtlHistory.UNCHANGED);
+                getInvocation(),
+                activeCall.findWriteSet(),
+                keyWriter.toByteArray(),
+                Serializers.BYTES,
+                TtlHistory.UNCHANGED);
     }
 
     final Invocation getInvocation() {
@@ -152,6 +156,10 @@ class RequestReader implements StateReader {
         SizeLimits.checkReadCount(++getInvocation().pointReadCount, services.budget.getMaxReadCount());
 
         return loader.requestEntry(
-                getInvocation(), activeCall.findWriteSet(), keyWriter.toByteArray(), state.valueSerializer(), state.ttl());
+                getInvocation(),
+                activeCall.findWriteSet(),
+                keyWriter.toByteArray(),
+                state.valueSerializer(),
+                state.ttl());
     }
 }

@@ -1,12 +1,12 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.protocol.TtlHistory;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.protocol.TtlHistory;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.stateclient.StateClient;
 import java.util.ArrayList;
@@ -68,7 +68,8 @@ final class StateLoader {
     }
 
     <V> StateFuture<V> requestEntry(
-            Invocation invocation, @Nullable WriteSet writeSet, byte[] key, Serializer<V> serializer, TtlHistory ttl) { StateRead<V> read = new StateRead<>(this, invocation, key, serializer, ttl);
+            Invocation invocation, @Nullable WriteSet writeSet, byte[] key, Serializer<V> serializer, TtlHistory ttl) {
+        StateRead<V> read = new StateRead<>(this, invocation, key, serializer, ttl);
         invocation.lastRead = read;
         byte[] ownCell = writeSet == null ? null : writeSet.findCell(key);
         if (ownCell != null) {
@@ -150,7 +151,8 @@ final class StateLoader {
     /** Like {@link #requestEntry}, but reuses an earlier read of the invocation, whose cell may not be cached yet. */
     @SuppressWarnings("unchecked") // Equal keys belong to the same state.
     <V> StateFuture<V> requestEntryOnce(
-            Invocation invocation, WriteSet writeSet, byte[] key, Serializer<V> serializer, TtlHistory ttl) { if (writeSet.findCell(key) == null) {
+            Invocation invocation, WriteSet writeSet, byte[] key, Serializer<V> serializer, TtlHistory ttl) {
+        if (writeSet.findCell(key) == null) {
             for (StateRead<?> read = invocation.lastRead; read != null; read = read.previousRead) {
                 if (Arrays.equals(read.key, key)) {
                     return (StateFuture<V>) read;

@@ -1,9 +1,9 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.protocol.TtlHistory;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
+import io.keylane.protocol.TtlHistory;
 import io.keylane.stateclient.StateClient;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     private final int callbackCountAtRequest;
 
     StateRead(StateLoader loader, Invocation invocation, byte[] key, Serializer<V> serializer, TtlHistory ttl) {
- this.ttl = ttl;
+        this.ttl = ttl;
         this.loader = loader;
         this.invocation = invocation;
         this.key = key;

@@ -106,7 +106,7 @@ final class TaskState {
                 epoch.getNumber(),
                 epoch.getPositions(),
                 cursor.watermark(),
- catalog.computeCellWatermark(expiryWatermark),
+                catalog.computeCellWatermark(expiryWatermark),
                 segments,
                 outbox,
                 summary));

@@ -1,8 +1,8 @@
 package io.keylane.stateclient.lookup;
 
-import io.keylane.protocol.StateSchema;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.LookupMessage.EntryPage;
@@ -59,7 +59,12 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
 
     /** Returns what {@code KeyContext.getExpiryWatermark} does. */
     public long getExpiryWatermark(int stateId) {
-        return view.getLayout().catalog().schemas().get(stateId).resolveTtlHistory().fromCellTime(getCellWatermark(stateId));
+        return view.getLayout()
+                .catalog()
+                .schemas()
+                .get(stateId)
+                .resolveTtlHistory()
+                .fromCellTime(getCellWatermark(stateId));
     }
 
     private long getCellWatermark(int stateId) {

@@ -26,7 +26,8 @@ public final class PortableEntries {
     public PortableEntries(PinnedCheckpoint checkpoint, int shard) {
         List<StateSchema> schemas = checkpoint.catalog().schemas();
         expiryWatermarks = schemas.stream()
-                .mapToLong(schema -> schema.resolveTtlHistory().toCellWatermark(checkpoint.getExpiryWatermark(schema.operator(), shard)))
+                .mapToLong(schema -> schema.resolveTtlHistory()
+                        .toCellWatermark(checkpoint.getExpiryWatermark(schema.operator(), shard)))
                 .toArray();
         for (int stateId = 0; stateId < schemas.size(); stateId++) {
             listStateIds.set(stateId, schemas.get(stateId).kind() == StateSchema.Kind.LIST);

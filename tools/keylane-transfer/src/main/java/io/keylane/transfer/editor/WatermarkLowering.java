@@ -61,7 +61,8 @@ public final class WatermarkLowering {
         this.editor = editor;
         this.watermark = watermark;
         stateWatermarks = grant.catalog().schemas().stream()
-                .mapToLong(schema -> schema.resolveTtlHistory().toCellWatermark(grant.catalog().computeInputWatermark(schema.operator(), watermark)))
+                .mapToLong(schema -> schema.resolveTtlHistory()
+                        .toCellWatermark(grant.catalog().computeInputWatermark(schema.operator(), watermark)))
                 .toArray();
         this.oldExpiryLimit = grant.expiryLimit();
         timerTimeStateIds = findTimerTimeStates(grant.catalog().schemas());

@@ -28,7 +28,8 @@ final class EntryRenderer {
             }
             format.value().writeField(generator, "value", entry.value());
             if (entry.expiry() != State.NO_EXPIRY) {
-                generator.writeNumberField("expiry", format.schema().resolveTtlHistory().fromCellTime(entry.expiry()));
+                generator.writeNumberField(
+                        "expiry", format.schema().resolveTtlHistory().fromCellTime(entry.expiry()));
             }
         }
         if (!format.isDeclared()) {

@@ -1,0 +1,108 @@
+package io.keylane.api.rolling;
+
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyContext;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.state.StateFuture;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rolling state of the current key, for the callbacks of one record or timer. Each method counts as its callback's {@link
+ * KeyContext#continueWith}, and must be its last statement. The {@link RollingCallback} may call this object again.
+ */
+public final class RollingAccess<T> {
+    private final RollingState<T> state;
+    private final StateFuture<Head> storedHead;
+    private @Nullable KeyHistory history;
+
+    RollingAccess(RollingState<T> state, StateFuture<Head> storedHead) {
+        this.state = state;
+        this.storedHead = storedHead;
+    }
+
+    /** Adds {@code record}, and passes the values of the windows that end at its time to {@code callback}. They include it. */
+    public <O> void addRecord(T record, KeyContext<O> context, RollingCallback<O> callback) {
+        long timeMillis = state.eventTimeMillis.applyAsLong(record);
+        computeValues(createPoint(record, timeMillis, context), timeMillis, context, (values, next) -> {
+            if (!values.isComplete()) {
+                next.countRecord(RecordOutcome.LATE);
+            }
+            callback.run(values, next);
+        });
+    }
+
+    /** Adds {@code record} without computing any value, and then runs {@code callback}. */
+    public <O> void storeRecord(T record, KeyContext<O> context, Callback<O> callback) {
+        storePoint(createPoint(record, state.eventTimeMillis.applyAsLong(record), context), context, callback);
+    }
+
+    /** Passes the values of the windows that end at {@code timeMillis} to {@code callback}. */
+    public <O> void readValues(long timeMillis, KeyContext<O> context, RollingCallback<O> callback) {
+        computeValues(null, timeMillis, context, callback);
+    }
+
+    private @Nullable Span createPoint(T record, long timeMillis, KeyContext<?> context) {
+        if (getHistory(context).isExpired(timeMillis)) {
+            context.countRecord(RecordOutcome.DROPPED);
+            return null;
+        }
+        return state.features.createPoint(record, timeMillis);
+    }
+
+    private <O> void storePoint(@Nullable Span point, KeyContext<O> context, Callback<O> callback) {
+        if (point == null || getHistory(context).tryAddPoint(point)) {
+            writeChanges(context);
+            callback.run(context);
+        } else {
+            loadNodes(context, next -> storePoint(point, next, callback));
+        }
+    }
+
+    private <O> void computeValues(
+            @Nullable Span point, long timeMillis, KeyContext<O> context, RollingCallback<O> callback) {
+        KeyHistory current = getHistory(context);
+        Span pendingPoint = point == null || current.tryAddPoint(point) ? null : point;
+        // Also with a pending point, so that the windows' nodes load in the same round trip.
+        List<List<Span>> windows = current.findWindowSpans(timeMillis);
+        if (pendingPoint != null || windows == null) {
+            loadNodes(context, next -> computeValues(pendingPoint, timeMillis, next, callback));
+        } else {
+            writeChanges(context);
+            callback.run(current.computeValues(timeMillis, windows), context);
+        }
+    }
+
+    private <O> void loadNodes(KeyContext<O> context, Callback<O> callback) {
+        SpanTree tree = getHistory(context).getTree();
+        List<Long> nodeIds = new ArrayList<>(tree.missingIds);
+        tree.missingIds.clear();
+        List<StateFuture<List<Span>>> nodes = new ArrayList<>(nodeIds.size());
+        for (Long nodeId : nodeIds) {
+            nodes.add(context.read(state.nodes, nodeId));
+        }
+        context.continueWith(next -> {
+            for (int index = 0; index < nodeIds.size(); index++) {
+                tree.loadedNodes.put(nodeIds.get(index), nodes.get(index).getOrDefault(List.of()));
+            }
+            callback.run(next);
+        });
+    }
+
+    private void writeChanges(KeyContext<?> context) {
+        KeyHistory current = getHistory(context);
+        if (current.isChanged) {
+            current.isChanged = false;
+            context.put(state.head, current.head);
+            current.drainChangedNodes((nodeId, spans) -> context.put(state.nodes, nodeId, spans));
+        }
+    }
+
+    private KeyHistory getHistory(KeyContext<?> context) {
+        if (history == null) {
+            history = new KeyHistory(state, storedHead.get(), context.getExpiryWatermark(state.head));
+        }
+        return history;
+    }
+}
