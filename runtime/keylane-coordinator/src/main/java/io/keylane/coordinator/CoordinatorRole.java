@@ -106,7 +106,7 @@ public final class CoordinatorRole implements NodeRole {
         if (!failure.isEmpty()) {
             return "Coordinator '%s' %s".formatted(name, failure);
         } else if (!log.isVerified()) {
-            return "Coordinator '%s' has not caught up with both others".formatted(name);
+            return "Coordinator '%s' has not caught up with the others".formatted(name);
         }
         return log.hasPeerContact() ? null : "Coordinator '%s' hears no other coordinator".formatted(name);
     }

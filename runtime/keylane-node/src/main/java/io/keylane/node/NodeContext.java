@@ -28,7 +28,7 @@ public interface NodeContext {
     /** Returns whether a release before 0.3.0 has created the data directory. */
     boolean isDataFromEarlierRelease();
 
-    /** Returns the three coordinators, whose endpoints are registered with the transport. */
+    /** Returns all coordinators, whose endpoints are registered with the transport. */
     List<NodeEndpoint> getCoordinators();
 
     MeterRegistry getMeterRegistry();

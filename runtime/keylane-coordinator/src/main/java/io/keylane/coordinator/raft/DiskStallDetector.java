@@ -6,7 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out that a leader's log flushes nothing while both followers have flushed later entries. Ratis commits no entry
+ * Finds out that a leader's log flushes nothing while a majority has flushed later entries. Ratis commits no entry
  * before the leader's own flush, and keeps such a leader. If all disks are slow, no follower is ahead. Thread-safe.
  */
 final class DiskStallDetector {
@@ -32,7 +32,7 @@ final class DiskStallDetector {
         isBehind = false;
     }
 
-    /** Records that all followers have flushed the entries up to {@code matchIndex}. */
+    /** Records that enough followers for a majority have flushed the entries up to {@code matchIndex}. */
     synchronized void recordMatchIndex(long matchIndex) {
         long ownIndex = flushIndex.getAsLong();
         if (isStalled()) {

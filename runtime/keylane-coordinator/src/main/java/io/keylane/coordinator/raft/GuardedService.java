@@ -18,8 +18,8 @@ final class GuardedService implements RaftChannel.Service {
     /** A Ratis vote request, and the cluster history of the candidate's log. */
     record VoteRequest(long historyId, byte[] request) {}
 
-    /** A Ratis vote reply, and whether the voter was verified. */
-    record VoteReply(boolean isVerified, byte[] reply) {}
+    /** A Ratis vote reply, whether the voter was verified, and a number that differs after each of its restarts. */
+    record VoteReply(boolean isVerified, long incarnation, byte[] reply) {}
 
     static final TaggedCodec<VoteRequest> VOTE_REQUEST_CODEC = TaggedCodec.createForMessages(VoteRequest.class);
     static final TaggedCodec<VoteReply> VOTE_REPLY_CODEC = TaggedCodec.createForMessages(VoteReply.class);
@@ -30,8 +30,10 @@ final class GuardedService implements RaftChannel.Service {
     private final RaftServer server;
     private final RestartGuard guard;
     private final Path groupDirectory;
+    private final long incarnation;
 
-    GuardedService(RaftServer.Division division, RestartGuard guard, Path groupDirectory) {
+    GuardedService(RaftServer.Division division, RestartGuard guard, Path groupDirectory, long incarnation) {
+        this.incarnation = incarnation;
         this.groupDirectory = groupDirectory;
         this.division = division;
         this.server = division.getRaftServer();
@@ -54,12 +56,18 @@ final class GuardedService implements RaftChannel.Service {
     }
 
     private RestartGuard.LogEnd getLogEnd() {
+        // Read first, so that the other values are not from before the verification.
+        boolean isVerified = guard.isVerified();
         TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
         if (lastEntry == null) {
             lastEntry = division.getStateMachine().getLastAppliedTermIndex();
         }
         return new RestartGuard.LogEnd(
-                division.getInfo().getCurrentTerm(), lastEntry.getTerm(), lastEntry.getIndex(), guard.getHistoryId());
+                division.getInfo().getCurrentTerm(),
+                lastEntry.getTerm(),
+                lastEntry.getIndex(),
+                guard.getHistoryId(),
+                isVerified);
     }
 
     private byte @Nullable [] requestVote(VoteRequest request) throws IOException {
@@ -69,12 +77,13 @@ final class GuardedService implements RaftChannel.Service {
         boolean isVerified = guard.isVerified();
         return VOTE_REPLY_CODEC.toBytes(new VoteReply(
                 isVerified,
+                incarnation,
                 server.requestVote(RequestVoteRequestProto.parseFrom(request.request()))
                         .toByteArray()));
     }
 
     private byte @Nullable [] appendEntries(AppendEntriesRequestProto request) throws IOException {
-        if (!guard.permitsLeader(request.getLeaderTerm())) {
+        if (!guard.permitsLeader(request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm())) {
             return null;
         }
         AppendEntriesReplyProto reply = server.appendEntries(request);
@@ -92,7 +101,7 @@ final class GuardedService implements RaftChannel.Service {
     }
 
     private byte @Nullable [] installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        if (!guard.permitsLeader(request.getLeaderTerm())) {
+        if (!guard.permitsLeader(request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm())) {
             return null;
         }
         byte[] reply = server.installSnapshot(request).toByteArray();

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Blocking calls between coordinators. A request is repeated after a session reset, and after a refusal: a restarted peer
- * refuses requests until it has reached all others. Requests are served in order on one thread, so a reply follows the fsync of all earlier appends.
+ * refuses requests until it has reached enough others. Requests are served in order on one thread, so a reply follows the fsync of all earlier appends.
  */
 final class RaftChannel implements AutoCloseable {
     /** The ordinals are on the wire. */

@@ -295,7 +295,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
         stateMachine.restoreLoadedSnapshot();
         server = newServer;
-        channel.open(new GuardedService(newServer.getDivision(GROUP_ID), guard, getGroupDirectory()));
+        channel.open(new GuardedService(
+                newServer.getDivision(GROUP_ID),
+                guard,
+                getGroupDirectory(),
+                environment.createRandom().nextLong()));
     }
 
     private Path getGroupDirectory() {
@@ -305,7 +309,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private void queryPeers() {
         int outvotedRoundCount = 0;
         while (server != null && !guard.isVerified()) {
-            for (String peerName : guard.getUnansweredPeers()) {
+            for (String peerName : guard.getPeersToQuery()) {
                 try {
                     byte[] reply = channel.callPeer(peerName, RaftChannel.CallType.GET_LOG_END, new byte[0]);
                     guard.recordLogEnd(peerName, GuardedService.LOG_END_CODEC.fromBytes(reply));
@@ -313,7 +317,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                     return;
                 } catch (IOException e) {
                     LOG.warn(
-                            "After a start, a coordinator joins only once it has reached all others: {}",
+                            "After a start, a coordinator joins only once it has reached all others, or a majority that is verified: {}",
                             e.getMessage());
                 }
             }

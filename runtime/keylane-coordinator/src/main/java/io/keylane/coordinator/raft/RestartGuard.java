@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,10 +17,11 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>It asks each peer for its term and its last entry. Every forgotten vote or acknowledgment went to a peer, so it
- *       concerns no higher term and no later entry than these.
- *   <li>It accepts entries only afterwards, and only from a leader of at least the highest of these terms.
+ *       concerns no higher term and no later entry than these. The answers of verified peers also suffice if these are a majority of
+ *       all coordinators: one of them knows the term of each election that a forgotten vote has decided (see {@link VoteTally}).
+ *   <li>It accepts entries only afterwards, and only from a leader that has answered and has at least the highest of these terms.
  *   <li>It is verified when its log matches that leader's up to an entry of the leader's own term that is not before
- *       either peer's last entry.
+ *       the last entry of any answer.
  * </ol>
  *
  * <p>An election in which an unverified coordinator stands or votes needs all votes. Its winner has the best of all
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RestartGuard {
     /** The term of a peer, the last entry of its log, and the cluster history of that log or 0. */
-    record LogEnd(long term, long lastEntryTerm, long lastEntryIndex, long historyId) {}
+    record LogEnd(long term, long lastEntryTerm, long lastEntryIndex, long historyId, boolean isVerified) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(RestartGuard.class);
 
@@ -50,12 +52,29 @@ final class RestartGuard {
         return isVerified;
     }
 
-    /** Terms and indexes start again in each history, so no answer counts while the three logs have several. */
+    /** Terms and indexes start again in each history, so no answer counts while the logs have several. */
     synchronized List<String> getUnansweredPeers() {
         boolean hasConflict = hasHistoryConflict();
         return peerNames.stream()
                 .filter(name -> !isVerified && (hasConflict || !answers.containsKey(name)))
                 .toList();
+    }
+
+    /** Returns the unanswered peers, preceded by those whose answer could replace a missing one once they are verified. */
+    synchronized List<String> getPeersToQuery() {
+        List<String> unansweredPeers = getUnansweredPeers();
+        Stream<String> unverifiedPeers = answers.entrySet().stream()
+                .filter(answer ->
+                        !unansweredPeers.isEmpty() && !answer.getValue().isVerified())
+                .map(Map.Entry::getKey);
+        return Stream.concat(unverifiedPeers, unansweredPeers.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the size of a majority of all coordinators. */
+    int getMajorityCount() {
+        return (peerNames.size() + 1) / 2 + 1;
     }
 
     synchronized long getHistoryId() {
@@ -104,10 +123,17 @@ final class RestartGuard {
         }
     }
 
-    synchronized boolean permitsLeader(long leaderTerm) {
+    synchronized boolean permitsLeader(String leaderName, long leaderTerm) {
         return isVerified
-                || (getUnansweredPeers().isEmpty()
+                || (hasSufficientAnswers()
+                        && answers.containsKey(leaderName)
                         && answers.values().stream().allMatch(answer -> leaderTerm >= answer.term()));
+    }
+
+    private boolean hasSufficientAnswers() {
+        return !hasHistoryConflict()
+                && (answers.size() == peerNames.size()
+                        || answers.values().stream().filter(LogEnd::isVerified).count() >= getMajorityCount());
     }
 
     /** Records that the durable log equals that of a permitted leader through {@code matchedEntry}. */

@@ -38,6 +38,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     private final RestartGuard guard;
     private final DiskStallDetector diskStall;
     private final List<String> peerNames;
+    private final VoteTally tally;
     private final Map<String, Follower> followers = new ConcurrentHashMap<>();
 
     TransportRpc(RaftChannel channel, RestartGuard guard, DiskStallDetector diskStall, List<String> peerNames) {
@@ -45,6 +46,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         this.channel = channel;
         this.guard = guard;
         this.peerNames = peerNames;
+        this.tally = new VoteTally(guard.getMajorityCount());
     }
 
     /** Ratis counts a vote that involves an unverified coordinator only if all other peers grant theirs too. */
@@ -55,8 +57,16 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         boolean isCandidateVerified = guard.isVerified();
         GuardedService.VoteReply vote = callVoter(voterName, request);
         RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(vote.reply());
-        if (!reply.getServerReply().getSuccess() || (isCandidateVerified && vote.isVerified())) {
+        if (!reply.getServerReply().getSuccess()) {
             return reply;
+        } else if (isCandidateVerified && vote.isVerified()) {
+            boolean isCounted = request.getPreVote()
+                    || tally.tryCountVote(
+                            request.getCandidateTerm(),
+                            voterName,
+                            vote.incarnation(),
+                            (name, incarnation) -> callVoter(name, request).incarnation() == incarnation);
+            return isCounted ? reply : rejectVote(reply);
         }
         for (String peerName : peerNames) {
             if (!peerName.equals(voterName)
@@ -64,9 +74,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                                     callVoter(peerName, request).reply())
                             .getServerReply()
                             .getSuccess()) {
-                return reply.toBuilder()
-                        .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
-                        .build();
+                return rejectVote(reply);
             }
         }
         if (!request.getPreVote()) {
@@ -83,7 +91,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                 .mapToLong(peer -> peer != null && peer.leaderTerm() == request.getLeaderTerm()
                         ? peer.info().getMatchIndex()
                         : RaftLog.INVALID_LOG_INDEX)
-                .min()
+                .sorted()
+                .skip(Math.max(0, peerNames.size() - guard.getMajorityCount()))
+                .findFirst()
                 .orElse(RaftLog.INVALID_LOG_INDEX));
         requireWorkingDisk();
         String peerName = getReceiver(request.getServerRequest());
@@ -164,6 +174,12 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                 RaftChannel.CallType.REQUEST_VOTE,
                 GuardedService.VOTE_REQUEST_CODEC.toBytes(
                         new GuardedService.VoteRequest(guard.getHistoryId(), request.toByteArray()))));
+    }
+
+    private static RequestVoteReplyProto rejectVote(RequestVoteReplyProto reply) {
+        return reply.toBuilder()
+                .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
+                .build();
     }
 
     private static String getReceiver(RaftRpcRequestProto request) {

@@ -34,11 +34,12 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** Three real Ratis logs in one process, on real files, joined by an in-memory network that can drop messages. */
+/** Real Ratis logs in one process, on real files, joined by an in-memory network that can drop messages. */
 final class RaftCluster implements AutoCloseable {
     static final List<String> NAMES = List.of("a", "b", "c");
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+    private final List<String> names;
     private final Path directory;
     private final RaftSettings settings;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
@@ -48,6 +49,11 @@ final class RaftCluster implements AutoCloseable {
     private volatile BiPredicate<String, String> isDropped = (sender, receiver) -> false;
 
     RaftCluster(Path directory, RaftSettings settings) {
+        this(directory, settings, NAMES);
+    }
+
+    RaftCluster(Path directory, RaftSettings settings, List<String> names) {
+        this.names = names;
         this.directory = directory;
         this.settings = settings;
     }
@@ -64,7 +70,7 @@ final class RaftCluster implements AutoCloseable {
 
     /** Starts all nodes and waits until each one's vote counts. */
     void startAll() throws IOException {
-        for (String name : NAMES) {
+        for (String name : names) {
             startNode(name);
         }
         waitUntil("all nodes are verified", () -> nodes.values().stream().allMatch(node -> node.log.isVerified()));
@@ -193,7 +199,7 @@ final class RaftCluster implements AutoCloseable {
     List<String> waitForConvergence() {
         List<String> expected = commitCommands(1);
         String last = expected.get(expected.size() - 1);
-        for (String name : NAMES) {
+        for (String name : names) {
             waitUntil(name + " has caught up", () -> getApplied(name).contains(last) && isVerified(name));
             assertThat(getApplied(name)).as("commands of " + name).isEqualTo(expected);
         }
@@ -226,7 +232,7 @@ final class RaftCluster implements AutoCloseable {
 
         Node(String name) {
             this.name = name;
-            this.log = new RatisLog(this, NAMES, getDirectory(name), settings, failures::add);
+            this.log = new RatisLog(this, names, getDirectory(name), settings, failures::add);
         }
 
         @Override

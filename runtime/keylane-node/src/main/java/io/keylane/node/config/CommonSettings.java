@@ -48,7 +48,7 @@ public final class CommonSettings {
     public static final Setting<List<NodeEndpoint>> COORDINATORS = new Setting<>(
             "cluster.coordinators",
             null,
-            "The three coordinators, as name@host:port separated by commas.",
+            "All coordinators, usually three or five, as name@host:port separated by commas.",
             SettingParsers::parseEndpoints);
     public static final Setting<Path> SECURITY_DIRECTORY = new Setting<>(
             "cluster.security-directory",
