@@ -1,5 +1,6 @@
 package fraudchecker.distributed;
 
+import fraudchecker.distributed.load.ReplicaPlanner;
 import fraudchecker.distributed.load.HostSampler;
 import fraudchecker.distributed.load.ShareGenerator;
 import fraudchecker.distributed.load.ShareModel;
@@ -72,14 +73,16 @@ public final class DistributedCommand {
                     Long.toString(retentionMs / 2),
                     "segment.jitter.ms",
                     Long.toString(retentionMs / 4)));
-            if (outputSettings != null && !topic.equals(topics.getPayments())) {
+            if (topic.equals(topics.getPayments())) {
+                config.put("max.message.bytes", Integer.toString(ShareGenerator.MAX_BATCH_BYTES));
+            } else if (outputSettings != null) {
                 config.putAll(outputSettings);
             }
             configs.put(topic, config);
         }
         try (TopicAdmin admin = new TopicAdmin(topics)) {
-            admin.waitForBrokers(brokerCount);
-            admin.createTopics(workloadOptions.loadWorkload().partitionCount(), configs);
+            Workload workload = workloadOptions.loadWorkload();
+            admin.createTopics(workload.partitionCount(), configs, ReplicaPlanner.assignReplicas(admin.waitForBrokers(brokerCount), topics, workload));
         }
         Json.printLine(Map.of("topics", topics.getJobTopics()));
         return 0;
@@ -152,7 +155,7 @@ public final class DistributedCommand {
             throws IOException {
         new ShareRelay(
                         topicOptions.getTopics(),
-                        workloadOptions.loadWorkload().partitionCount(),
+                        workloadOptions.loadWorkload(),
                         shareOptions.getShare(),
                         lingerMs)
                 .copyRecords();

@@ -8,7 +8,7 @@ final class ShareOptions {
             names = "--share",
             defaultValue = "0/1",
             paramLabel = "INDEX/COUNT",
-            description = "This process's range of the partitions.")
+            description = "This process's share of the partitions.")
     String share;
 
     Share getShare() {

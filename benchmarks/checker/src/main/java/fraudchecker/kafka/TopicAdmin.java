@@ -1,5 +1,7 @@
 package fraudchecker.kafka;
 
+import java.util.Collection;
+import org.apache.kafka.common.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,11 +42,11 @@ public final class TopicAdmin implements AutoCloseable {
 
     /** Creates the missing topics and returns when all partitions answer offset requests. */
     public void createTopics(int partitionCount) throws ExecutionException, InterruptedException {
-        createTopics(partitionCount, Map.of());
+        createTopics(partitionCount, Map.of(), Map.of());
     }
 
-    /** {@code configOverrides} holds topic configurations by topic name. */
-    public void createTopics(int partitionCount, Map<String, Map<String, String>> configOverrides)
+    /** {@code configOverrides} and {@code replicaAssignments} are by topic name. Kafka assigns the other topics' replicas. */
+    public void createTopics(int partitionCount, Map<String, Map<String, String>> configOverrides, Map<String, Map<Integer, List<Integer>>> replicaAssignments)
             throws ExecutionException, InterruptedException {
         Map<String, Integer> partitionCounts = new HashMap<>(Map.of(topics.getManifests(), 1));
         topics.getJobTopics().forEach(topic -> partitionCounts.put(topic, partitionCount));
@@ -55,7 +57,9 @@ public final class TopicAdmin implements AutoCloseable {
                 config.putAll(OUTPUT_CONFIG);
             }
             config.putAll(configOverrides.getOrDefault(topic, Map.of()));
-            newTopics.add(new NewTopic(topic, count, (short) -1).configs(config));
+            var replicas = replicaAssignments.get(topic);
+            NewTopic newTopic = replicas == null ? new NewTopic(topic, count, (short) -1) : new NewTopic(topic, replicas);
+            newTopics.add(newTopic.configs(config));
         });
         for (var creation : admin.createTopics(newTopics).values().values()) {
             try {
@@ -72,8 +76,12 @@ public final class TopicAdmin implements AutoCloseable {
     }
 
     /** A topic that is created earlier gets no replica on the brokers that have not registered. */
-    public void waitForBrokers(int brokerCount) throws ExecutionException, InterruptedException {
-        for (int attempt = 0; admin.describeCluster().nodes().get().size() < brokerCount; attempt++) {
+    public Collection<Node> waitForBrokers(int brokerCount) throws ExecutionException, InterruptedException {
+        for (int attempt = 0; ; attempt++) {
+            Collection<Node> brokers = admin.describeCluster().nodes().get();
+            if (brokers.size() >= brokerCount) {
+                return brokers;
+            }
             if (attempt == METADATA_ATTEMPT_COUNT) {
                 throw new IllegalArgumentException(
                         "%s has fewer than brokerCount=%d brokers".formatted(topics.bootstrapServers(), brokerCount));

@@ -20,8 +20,8 @@ public record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
     }
 
     /** Omits the empty histograms. */
-    static Map<String, WatchReport.Percentiles> summarizeHistograms(Map<String, Histogram> histograms) {
-        Map<String, WatchReport.Percentiles> summaries = new LinkedHashMap<>();
+    public static <K> Map<K, WatchReport.Percentiles> summarizeHistograms(Map<K, Histogram> histograms) {
+        Map<K, WatchReport.Percentiles> summaries = new LinkedHashMap<>();
         histograms.forEach((name, histogram) -> {
             WatchReport.Percentiles percentiles = summarizeHistogram(histogram);
             if (percentiles != null) {

@@ -1,5 +1,7 @@
 package fraudchecker.watch;
 
+import java.util.Collection;
+import java.util.function.ToDoubleFunction;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
@@ -45,4 +47,9 @@ public record WatchReport(
 
     public record CpuUsage(
             double cpuSeconds, double cores, @Nullable Long eventsPerCpuSecond) {}
+
+    /** Returns the {@code quantile} of {@code figure} over {@code groups}, the higher of two candidates, or NaN without a group. */
+    public static double selectQuantile(Collection<Percentiles> groups, ToDoubleFunction<Percentiles> figure, double quantile) {
+        return groups.stream().mapToDouble(figure).sorted().skip((long) Math.ceil(quantile * Math.max(0, groups.size() - 1))).findFirst().orElse(Double.NaN);
+    }
 }

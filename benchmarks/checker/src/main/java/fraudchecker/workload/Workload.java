@@ -1,5 +1,6 @@
 package fraudchecker.workload;
 
+import fraudchecker.util.Utf8;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import fraudchecker.model.JobParameters;
 import java.io.IOException;
@@ -106,6 +107,13 @@ public record Workload(
 
     public int computePartition(byte[] key) {
         return partitioner.computePartition(key, partitionCount);
+    }
+
+    /** Returns the fraction of the measured events in {@code partition}. A moving hot card counts as evenly spread. */
+    public double estimateEventShare(int partition) {
+        double fixedHotShare = hotKeyPeriodEvents == 0 ? hotCardShare : 0;
+        boolean isHot = partition == computePartition(Utf8.encodeText(Identifiers.HOT_CARD_ID));
+        return (1 - fixedHotShare) / partitionCount + (isHot ? fixedHotShare : 0);
     }
 
     /** Returns the card and merchant that is hot at {@code eventIndex}: HOT_KEY, and then one less in each period. */

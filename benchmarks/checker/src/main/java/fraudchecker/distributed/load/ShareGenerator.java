@@ -1,5 +1,6 @@
 package fraudchecker.distributed.load;
 
+import java.util.BitSet;
 import fraudchecker.distributed.log.Share;
 import fraudchecker.distributed.log.Stage;
 import fraudchecker.kafka.Clients;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the events of one share of the input partitions, on the schedule that all shares have in common. */
 public record ShareGenerator(Topics topics, Workload workload, Share share, int lingerMs) {
+    /** The input topic's {@code max.message.bytes}. The producer only estimates a batch's compressed size. */
+    public static final int MAX_BATCH_BYTES = 4 << 20;
+
     private static final int CHUNK_EVENT_COUNT = 4096;
     private static final int WARM_UP_CHUNK_COUNT = 75;
     private static final int MAX_QUEUED_CHUNK_COUNT = 16;
@@ -35,6 +39,7 @@ public record ShareGenerator(Topics topics, Workload workload, Share share, int 
 
     public Result sendStage(Stage stage) {
         EventGenerator generator = new EventGenerator(workload);
+        BitSet partitions = share.selectPartitions(workload);
         long recordCount = 0;
         long maxLagMicros = 0;
         Map<String, Object> config = new HashMap<>(Clients.FAST_FAILOVER);
@@ -42,11 +47,13 @@ public record ShareGenerator(Topics topics, Workload workload, Share share, int 
         // A broker serves one request per connection at a time, so further requests would only queue
         // (journal/production-conditions.md).
         config.putAll(Map.of("max.in.flight.requests.per.connection", 1, "max.request.size", 8 << 20));
+        // So a partition sends one batch per round trip, and that batch limits the hot card's rate.
+        config.putAll(Map.of("batch.size", MAX_BATCH_BYTES / 2, "buffer.memory", 1L << 30));
         ExecutorService executor = Executors.newFixedThreadPool(GENERATOR_THREAD_COUNT);
         try (InputWriter writer = new InputWriter(topics, config)) {
             // Triggers JIT compilation, which would otherwise delay the first scheduled events.
             for (int count = 0; count < WARM_UP_CHUNK_COUNT; count++) {
-                generateChunk(generator, stage, stage.startIndex());
+                generateChunk(generator, partitions, stage, stage.startIndex());
             }
             Queue<CompletableFuture<List<Event>>> chunks = new ArrayDeque<>();
             long nextIndex = stage.startIndex();
@@ -56,7 +63,7 @@ public record ShareGenerator(Topics topics, Workload workload, Share share, int 
                         nextIndex += CHUNK_EVENT_COUNT) {
                     long startIndex = nextIndex;
                     chunks.add(
-                            CompletableFuture.supplyAsync(() -> generateChunk(generator, stage, startIndex), executor));
+                            CompletableFuture.supplyAsync(() -> generateChunk(generator, partitions, stage, startIndex), executor));
                 }
                 for (Event event : chunks.remove().join()) {
                     long scheduledMicros = stage.getScheduledEpochMicros(event.index());
@@ -72,12 +79,12 @@ public record ShareGenerator(Topics topics, Workload workload, Share share, int 
     }
 
     /** Returns this share's part of the chunk. Finding it takes most of a core at millions of events per second. */
-    private List<Event> generateChunk(EventGenerator generator, Stage stage, long startIndex) {
+    private List<Event> generateChunk(EventGenerator generator, BitSet partitions, Stage stage, long startIndex) {
         List<Event> events = new ArrayList<>();
         for (long index = startIndex; index < Math.min(stage.endIndex(), startIndex + CHUNK_EVENT_COUNT); index++) {
             byte[] key = Utf8.encodeText(generator.getCardId(index));
             int partition = workload.computePartition(key);
-            if (share.containsPartition(partition, workload.partitionCount())) {
+            if (partitions.get(partition)) {
                 events.add(new Event(
                         index, partition, generator.hasNullKey(index) ? null : key, generator.generateValue(index)));
             }

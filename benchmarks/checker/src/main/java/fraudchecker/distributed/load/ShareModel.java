@@ -1,5 +1,6 @@
 package fraudchecker.distributed.load;
 
+import java.util.BitSet;
 import fraudchecker.distributed.digest.Digest;
 import fraudchecker.distributed.digest.DigestTable;
 import fraudchecker.distributed.digest.RecordDigester;
@@ -28,6 +29,7 @@ import java.util.function.Predicate;
 public final class ShareModel implements ScoreListener {
     private final Workload workload;
     private final Share share;
+    private final BitSet partitions;
     private final EventGenerator generator;
     private final RecordDigester digester;
     private final PartitionModel model;
@@ -38,6 +40,7 @@ public final class ShareModel implements ScoreListener {
     public ShareModel(Workload workload, Share share, double sampleShare) {
         this.workload = workload;
         this.share = share;
+        this.partitions = share.selectPartitions(workload);
         this.generator = new EventGenerator(workload);
         this.digester = new RecordDigester(workload, sampleShare);
         this.model = new PartitionModel(workload.job(), digester.sample(), share.index(), this);
@@ -72,7 +75,7 @@ public final class ShareModel implements ScoreListener {
     private void applyEvent() {
         byte[] key = Utf8.encodeText(generator.getCardId(eventIndex));
         int partition = workload.computePartition(key);
-        if (!share.containsPartition(partition, workload.partitionCount())) {
+        if (!partitions.get(partition)) {
             return;
         }
         long offset = nextOffsets[partition]++;

@@ -1,5 +1,6 @@
 package fraudchecker.distributed.load;
 
+import fraudchecker.workload.Workload;
 import fraudchecker.distributed.log.Share;
 import fraudchecker.kafka.Clients;
 import fraudchecker.kafka.Topics;
@@ -11,12 +12,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** Copies one share of the payments to the scores, without state or transactions: a lower bound for any job's latency. */
-public record ShareRelay(Topics topics, int partitionCount, Share share, int lingerMs) {
+public record ShareRelay(Topics topics, Workload workload, Share share, int lingerMs) {
     /** Runs until the process is killed. */
     @SuppressWarnings("FutureReturnValueIgnored") // The report shows a lost record as a lower rate.
     public void copyRecords() {
-        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
-                .filter(partition -> share.containsPartition(partition, partitionCount))
+        List<TopicPartition> partitions = share.selectPartitions(workload).stream()
                 .mapToObj(partition -> new TopicPartition(topics.getPayments(), partition))
                 .toList();
         Map<String, Object> producerConfig = Map.of(

@@ -51,8 +51,7 @@ public record ShareWatcher(Topics topics, Workload workload, Share share, double
             throws InterruptedException {
         List<TopicPartition> partitions = new ArrayList<>(List.of(new TopicPartition(topics.getManifests(), 0)));
         for (OutputTopic topic : OutputTopic.values()) {
-            IntStream.range(0, workload.partitionCount())
-                    .filter(partition -> share.containsPartition(partition, workload.partitionCount()))
+            share.selectPartitions(workload).stream()
                     .forEach(partition ->
                             partitions.add(new TopicPartition(topics.prefix() + topic.getLabel(), partition)));
         }

@@ -1,5 +1,9 @@
 package fraudchecker.distributed.load;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
 import fraudchecker.distributed.digest.OutputTopic;
 import fraudchecker.distributed.digest.RecordDigester;
 import fraudchecker.distributed.log.LogFile;
@@ -22,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns polled records into one log entry per second. Not thread-safe. */
 final class WatchRecorder {
-    private static final int SIGNIFICANT_DIGITS = 2;
     private static final byte[] HOT_CARD_PREFIX = Utf8.encodeText(Identifiers.HOT_CARD_ID);
 
     private final Topics topics;
     private final Share share;
     private final OutputDigester digester;
     private final LogFile<WatchEntry> log;
-    private final LatencyHistograms latencies = new LatencyHistograms(SIGNIFICANT_DIGITS);
+    private final LatencyHistograms latencies = new LatencyHistograms(WatchEntry.SIGNIFICANT_DIGITS);
+    private final Map<Integer, Histogram> partitionLatencies = new HashMap<>();
     private final long[] lastScoreEpochMicros;
     private final List<Stage> stages = new ArrayList<>();
     private int loggedStageCount;
@@ -69,12 +73,14 @@ final class WatchRecorder {
                 List.copyOf(stages.subList(loggedStageCount, stages.size())),
                 longestGapMicros / 1000,
                 WatchEntry.encodeLatencies(latencies),
+ partitionLatencies.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> WatchEntry.encodeHistogram(entry.getValue()))),
                 digester.drainDigests(),
                 digester.drainDefects()));
         loggedStageCount = stages.size();
         longestGapMicros = 0;
         latencies.hotCard().reset();
         latencies.otherCards().reset();
+        partitionLatencies.clear();
     }
 
     private void addScore(ConsumerRecord<byte[], byte[]> record, long epochMicros) {
@@ -83,8 +89,9 @@ final class WatchRecorder {
         for (int index = stages.size() - 1; index >= 0; index--) {
             Stage stage = stages.get(index);
             if (stage.containsEvent(eventIndex)) {
-                latencies.addLatency(
-                        isHotCard(record.key()), Math.max(0, epochMicros - stage.getScheduledEpochMicros(eventIndex)));
+                long latencyMicros = Math.max(0, epochMicros - stage.getScheduledEpochMicros(eventIndex));
+                latencies.addLatency(isHotCard(record.key()), latencyMicros);
+                partitionLatencies.computeIfAbsent(record.partition(), partition -> new Histogram(WatchEntry.SIGNIFICANT_DIGITS)).recordValue(latencyMicros);
                 long gapStartMicros = Math.max(stage.startEpochMicros(), lastScoreEpochMicros[record.partition()]);
                 longestGapMicros = Math.max(longestGapMicros, epochMicros - gapStartMicros);
                 lastScoreEpochMicros[record.partition()] = epochMicros;

@@ -1,6 +1,11 @@
 package fraudchecker.distributed.log;
 
-/** One of {@code count} equal ranges of the partitions. */
+import fraudchecker.workload.Workload;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/** One of {@code count} sets of partitions with about equal numbers of events. */
 public record Share(int index, int count) {
     public Share {
         if (index < 0 || index >= count) {
@@ -17,7 +22,21 @@ public record Share(int index, int count) {
         return new Share(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
     }
 
-    public boolean containsPartition(int partition, int partitionCount) {
-        return (long) partition * count / partitionCount == index;
+    /** Assigns each partition, the largest first, to the share with the fewest events. */
+    public BitSet selectPartitions(Workload workload) {
+        double[] eventShares = new double[count];
+        BitSet selected = new BitSet();
+        IntStream.range(0, workload.partitionCount())
+                .boxed()
+                .sorted(Comparator.comparingDouble(workload::estimateEventShare).reversed())
+                .forEachOrdered(partition -> {
+                    int smallestIndex = IntStream.range(0, count)
+                            .boxed()
+                            .min(Comparator.comparingDouble(candidate -> eventShares[candidate]))
+                            .orElseThrow();
+                    eventShares[smallestIndex] += workload.estimateEventShare(partition);
+                    selected.set(partition, smallestIndex == index);
+                });
+        return selected;
     }
 }

@@ -1,5 +1,6 @@
 package fraudchecker.distributed.log;
 
+import java.util.Map;
 import fraudchecker.distributed.digest.Digest;
 import fraudchecker.distributed.digest.OutputTopic;
 import fraudchecker.verify.Defect;
@@ -17,6 +18,7 @@ import org.HdrHistogram.Histogram;
  * @param stages the stages that the watcher has found since its previous entry
  * @param longestGapMs the longest time without a score in one partition that ended in this second
  * @param latencies a compressed histogram each for the hot card and for the other cards
+ * @param partitionLatencies a compressed histogram for each partition that had a score
  */
 public record WatchEntry(
         Share share,
@@ -24,8 +26,11 @@ public record WatchEntry(
         List<Stage> stages,
         long longestGapMs,
         List<String> latencies,
+        Map<Integer, String> partitionLatencies,
         List<Digest> digests,
         List<RecordDefect> defects) {
+    public static final int SIGNIFICANT_DIGITS = 2;
+
     /** The records of one kind that are defective whatever the model says. */
     public record RecordDefect(OutputTopic topic, Defect defect, long count, String example) {}
 
@@ -38,7 +43,11 @@ public record WatchEntry(
         sum.otherCards().add(decodeHistogram(latencies.get(1)));
     }
 
-    private static String encodeHistogram(Histogram histogram) {
+    public void addPartitionLatenciesTo(Map<Integer, Histogram> sums) {
+        partitionLatencies.forEach((partition, text) -> sums.computeIfAbsent(partition, key -> new Histogram(SIGNIFICANT_DIGITS)).add(decodeHistogram(text)));
+    }
+
+    public static String encodeHistogram(Histogram histogram) {
         ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
         int size = histogram.encodeIntoCompressedByteBuffer(buffer);
         return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), size));

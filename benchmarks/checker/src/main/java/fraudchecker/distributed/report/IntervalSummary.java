@@ -1,5 +1,6 @@
 package fraudchecker.distributed.report;
 
+import org.HdrHistogram.Histogram;
 import fraudchecker.distributed.log.HostEntry;
 import fraudchecker.distributed.log.WatchEntry;
 import fraudchecker.watch.LatencyHistograms;
@@ -21,6 +22,7 @@ public record IntervalSummary(
         long seconds,
         long eventsPerSecond,
         WatchReport.Latencies latencyMs,
+        Map<Integer, WatchReport.Percentiles> partitionLatencyMs,
         long longestPartitionGapMs,
         Map<String, Double> processCores,
         long eventsPerCpuSecond,
@@ -34,7 +36,7 @@ public record IntervalSummary(
     /** The entries are those of an interval of {@code seconds}. */
     public static IntervalSummary summarizeEntries(
             long seconds, List<WatchEntry> watchEntries, List<HostEntry> hostEntries) {
-        LatencyHistograms latencies = new LatencyHistograms(2);
+        LatencyHistograms latencies = new LatencyHistograms(WatchEntry.SIGNIFICANT_DIGITS);
         watchEntries.forEach(entry -> entry.addLatenciesTo(latencies));
         long eventCount =
                 latencies.hotCard().getTotalCount() + latencies.otherCards().getTotalCount();
@@ -52,10 +54,22 @@ public record IntervalSummary(
                 seconds,
                 eventCount / seconds,
                 latencies.summarizeLatencies(),
+ summarizePartitions(watchEntries),
                 watchEntries.stream().mapToLong(WatchEntry::longestGapMs).max().orElse(0),
                 cores,
                 systemCpuMs == 0 ? 0 : eventCount * 1000 / systemCpuMs,
                 hosts);
+    }
+
+    /** Returns the p99 of the partition at {@code quantile}, by ascending p99, or NaN if there was no score. */
+    double selectPartitionP99(double quantile) {
+        return WatchReport.selectQuantile(partitionLatencyMs.values(), WatchReport.Percentiles::p99, quantile);
+    }
+
+    private static Map<Integer, WatchReport.Percentiles> summarizePartitions(List<WatchEntry> entries) {
+        Map<Integer, Histogram> histograms = new TreeMap<>();
+        entries.forEach(entry -> entry.addPartitionLatenciesTo(histograms));
+        return LatencyHistograms.summarizeHistograms(histograms);
     }
 
     private static HostUsage summarizeHosts(long seconds, Collection<List<HostEntry>> hosts) {

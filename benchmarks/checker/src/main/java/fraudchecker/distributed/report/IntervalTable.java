@@ -41,6 +41,8 @@ public final class IntervalTable {
         addCell("p50 ms", getLatency(summary, Percentiles::p50));
         addCell("p99 ms", getLatency(summary, Percentiles::p99));
         addCell("p99.9 ms", getLatency(summary, Percentiles::p999));
+        addCell("median partition's p99 ms", summary.selectPartitionP99(0.5));
+        addCell("worst partition's p99 ms", summary.selectPartitionP99(1));
         addCell("longest gap ms", (double) summary.longestPartitionGapMs());
         addWindowLatencies(interval);
         List<MetricsEntry> metrics = logs.listMetrics(interval);

@@ -101,11 +101,12 @@ public final class RunLogs {
         stages.values().forEach(stage -> stagesByStart.put(getStartSecond(stage), stage));
         List<String> rows = new ArrayList<>(
                 List.of(
-                        "stage,second,epoch_second,event_count,longest_gap_ms,other_cards_p50_ms,other_cards_p99_ms,hot_card_p50_ms,hot_card_p99_ms"));
+                        "stage,second,epoch_second,event_count,longest_gap_ms,other_cards_p50_ms,other_cards_p99_ms,hot_card_p50_ms,hot_card_p99_ms,"
+ + "median_partition_p99_ms,p90_partition_p99_ms"));
         for (long second = stagesByStart.firstKey(); second <= watchEntries.lastKey(); second++) {
             var stage = stagesByStart.floorEntry(second);
             IntervalSummary summary = summarizeSeconds(second, second + 1);
-            rows.add("%s,%d,%d,%d,%d,%s,%s"
+            rows.add("%s,%d,%d,%d,%d,%s,%s,%s"
                     .formatted(
                             stage.getValue().name(),
                             second - stage.getKey(),
@@ -113,7 +114,8 @@ public final class RunLogs {
                             summary.eventsPerSecond(),
                             summary.longestPartitionGapMs(),
                             formatPercentiles(summary.latencyMs().otherCards()),
-                            formatPercentiles(summary.latencyMs().hotCard())));
+                            formatPercentiles(summary.latencyMs().hotCard()),
+ summary.partitionLatencyMs().isEmpty() ? "," : summary.selectPartitionP99(0.5) + "," + summary.selectPartitionP99(0.9)));
         }
         return rows;
     }

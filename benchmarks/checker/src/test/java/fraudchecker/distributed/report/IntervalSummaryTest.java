@@ -20,11 +20,14 @@ class IntervalSummaryTest {
                 new HostEntry("c", "kafka", 0, Map.of(), Map.of("broker", 4000L)));
 
         IntervalSummary summary = IntervalSummary.summarizeEntries(
-                2, List.of(createEntry(980, 10_000, 7), createEntry(20, 500_000, 90)), hosts);
+                2, List.of(createEntry(0, 490, 10_000, 7), createEntry(1, 480, 10_000, 7), createEntry(2, 10, 10_000, 7),  createEntry(2, 20, 500_000, 90)), hosts);
 
         assertThat(summary.eventsPerSecond()).isEqualTo(500);
         assertThat(summary.latencyMs().otherCards().p50()).isBetween(10.0, 10.1);
         assertThat(summary.latencyMs().otherCards().p99()).isBetween(500.0, 505.0);
+        assertThat(summary.partitionLatencyMs().get(2).count()).isEqualTo(30);
+        assertThat(summary.selectPartitionP99(0.5)).isBetween(10.0, 10.1);
+        assertThat(summary.selectPartitionP99(1)).isBetween(500.0, 505.0);
         assertThat(summary.longestPartitionGapMs()).isEqualTo(90);
         assertThat(summary.processCores()).containsEntry("worker", 1.5).containsEntry("broker", 2.0);
         assertThat(summary.eventsPerCpuSecond()).isEqualTo(250);
@@ -32,10 +35,10 @@ class IntervalSummaryTest {
                 .isEqualTo(new IntervalSummary.HostUsage(2, Map.of("sent_bytes", 450L), Map.of("sent_bytes", 400L)));
     }
 
-    private static WatchEntry createEntry(int eventCount, long latencyMicros, long gapMs) {
+    private static WatchEntry createEntry(int partition, int eventCount, long latencyMicros, long gapMs) {
         LatencyHistograms latencies = new LatencyHistograms(2);
         latencies.otherCards().recordValueWithCount(latencyMicros, eventCount);
         return new WatchEntry(
-                new Share(0, 1), 0, List.of(), gapMs, WatchEntry.encodeLatencies(latencies), List.of(), List.of());
+                new Share(0, 1), 0, List.of(), gapMs, WatchEntry.encodeLatencies(latencies), Map.of(partition, WatchEntry.encodeHistogram(latencies.otherCards())), List.of(), List.of());
     }
 }

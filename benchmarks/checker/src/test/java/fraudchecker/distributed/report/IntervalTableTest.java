@@ -58,7 +58,7 @@ class IntervalTableTest {
                 second,
                 List.of(STAGE),
                 0,
-                WatchEntry.encodeLatencies(latencies),
+                WatchEntry.encodeLatencies(latencies), Map.of(),
                 List.of(),
                 List.of());
     }
