@@ -48,6 +48,13 @@ That is about half a core for the gateway, and a fifth of a core per storage nod
 One run of `benchmarks/run lookups --sampled --scale 0.2 --rate 100000 --seconds 40` on an idle machine with 32 cores passed verification. The job's p99 was 162 ms with and without lookups
 when no latency was injected, and **190 against 146 ms** with `remote`, which misses the limit of 10%. That build's summary omitted the lookups' own latency.
 
+At 50,000 keys/s on an idle machine, one run each missed both latency targets. The gateway used 1.1 cores.
+
+| Storage latency | Lookup p50; p99 (target), ms | p99 of the age, ms | The job's p99 with; without lookups, ms |
+|---|---|---|---|
+| `none` | 3.2; 9.7 (5) | 162 | 168; 172 |
+| `remote` | 13.5; 29.2 (25) | 201 | 195; 202. Another run had 1.30 times its baseline. |
+
 ## Hedging
 
 3,000 simulated requests of 10 keys under `remote`, with one latency draw per key and no time for HTTP:

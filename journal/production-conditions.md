@@ -198,3 +198,15 @@ A disk here serves about 50,000 reads per second. Production conditions have one
   94, 144 and 148 ms, yet was neither excluded nor rebalanced, and the partition fell 160 s behind.
 - Without a zone, 33 workers processed 1.4 million events/s. One worker was last in three quarters of the drain time. Kafka's failover was not timed in that run.
 - Two storage nodes and a broker stayed partly cut off after the zone's return, through a fault of the test network. That lasted into the backlog.
+
+## The benchmark's own limits
+
+At full size, even the stateless relay delayed the hot card by 2 s. The generator keeps one request in flight, and a request has one batch per partition. So a partition's rate is at most one batch per round trip.
+One generator sent 15 s of events at 119,000 per second to one partition, through a proxy on loopback with a round trip of 80 ms:
+
+| Batch size, three alternating runs | Seconds per run, with about 11 for topic creation and start |
+|---|---|
+| 256 KiB | 81, 75, 78 |
+| 2 MiB (chosen) | 26, 27; the third was not timed |
+
+Shares and Kafka's replicas are now balanced by each partition's expected traffic, and the hot partition gets a share of its own. Neither change was timed on separate machines yet.

@@ -1,7 +1,7 @@
 package fraudchecker.distributed;
 
-import fraudchecker.distributed.load.ReplicaPlanner;
 import fraudchecker.distributed.load.HostSampler;
+import fraudchecker.distributed.load.ReplicaPlanner;
 import fraudchecker.distributed.load.ShareGenerator;
 import fraudchecker.distributed.load.ShareModel;
 import fraudchecker.distributed.load.ShareRelay;
@@ -82,7 +82,10 @@ public final class DistributedCommand {
         }
         try (TopicAdmin admin = new TopicAdmin(topics)) {
             Workload workload = workloadOptions.loadWorkload();
-            admin.createTopics(workload.partitionCount(), configs, ReplicaPlanner.assignReplicas(admin.waitForBrokers(brokerCount), topics, workload));
+            admin.createTopics(
+                    workload.partitionCount(),
+                    configs,
+                    ReplicaPlanner.assignReplicas(admin.waitForBrokers(brokerCount), topics, workload));
         }
         Json.printLine(Map.of("topics", topics.getJobTopics()));
         return 0;
@@ -153,11 +156,7 @@ public final class DistributedCommand {
             @Option(names = "--linger-ms", defaultValue = "10", description = "The producer's batching delay.")
                     int lingerMs)
             throws IOException {
-        new ShareRelay(
-                        topicOptions.getTopics(),
-                        workloadOptions.loadWorkload(),
-                        shareOptions.getShare(),
-                        lingerMs)
+        new ShareRelay(topicOptions.getTopics(), workloadOptions.loadWorkload(), shareOptions.getShare(), lingerMs)
                 .copyRecords();
         return 0;
     }

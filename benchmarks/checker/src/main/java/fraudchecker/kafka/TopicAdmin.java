@@ -1,8 +1,7 @@
 package fraudchecker.kafka;
 
-import java.util.Collection;
-import org.apache.kafka.common.Node;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -46,7 +46,10 @@ public final class TopicAdmin implements AutoCloseable {
     }
 
     /** {@code configOverrides} and {@code replicaAssignments} are by topic name. Kafka assigns the other topics' replicas. */
-    public void createTopics(int partitionCount, Map<String, Map<String, String>> configOverrides, Map<String, Map<Integer, List<Integer>>> replicaAssignments)
+    public void createTopics(
+            int partitionCount,
+            Map<String, Map<String, String>> configOverrides,
+            Map<String, Map<Integer, List<Integer>>> replicaAssignments)
             throws ExecutionException, InterruptedException {
         Map<String, Integer> partitionCounts = new HashMap<>(Map.of(topics.getManifests(), 1));
         topics.getJobTopics().forEach(topic -> partitionCounts.put(topic, partitionCount));
@@ -58,7 +61,8 @@ public final class TopicAdmin implements AutoCloseable {
             }
             config.putAll(configOverrides.getOrDefault(topic, Map.of()));
             var replicas = replicaAssignments.get(topic);
-            NewTopic newTopic = replicas == null ? new NewTopic(topic, count, (short) -1) : new NewTopic(topic, replicas);
+            NewTopic newTopic =
+                    replicas == null ? new NewTopic(topic, count, (short) -1) : new NewTopic(topic, replicas);
             newTopics.add(newTopic.configs(config));
         });
         for (var creation : admin.createTopics(newTopics).values().values()) {

@@ -1,11 +1,11 @@
 package fraudchecker.watch;
 
-import java.util.Collection;
-import java.util.function.ToDoubleFunction;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** README.md describes the fields. A null field could not be measured and is omitted from the JSON. */
@@ -49,7 +49,13 @@ public record WatchReport(
             double cpuSeconds, double cores, @Nullable Long eventsPerCpuSecond) {}
 
     /** Returns the {@code quantile} of {@code figure} over {@code groups}, the higher of two candidates, or NaN without a group. */
-    public static double selectQuantile(Collection<Percentiles> groups, ToDoubleFunction<Percentiles> figure, double quantile) {
-        return groups.stream().mapToDouble(figure).sorted().skip((long) Math.ceil(quantile * Math.max(0, groups.size() - 1))).findFirst().orElse(Double.NaN);
+    public static double selectQuantile(
+            Collection<Percentiles> groups, ToDoubleFunction<Percentiles> figure, double quantile) {
+        return groups.stream()
+                .mapToDouble(figure)
+                .sorted()
+                .skip((long) Math.ceil(quantile * Math.max(0, groups.size() - 1)))
+                .findFirst()
+                .orElse(Double.NaN);
     }
 }

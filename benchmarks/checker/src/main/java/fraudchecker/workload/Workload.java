@@ -1,8 +1,8 @@
 package fraudchecker.workload;
 
-import fraudchecker.util.Utf8;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import fraudchecker.model.JobParameters;
+import fraudchecker.util.Utf8;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;

@@ -41,7 +41,9 @@ public final class ReplicaPlanner {
         Map<String, Map<Integer, List<Integer>>> assignments = new HashMap<>();
         partitions.forEach(partition -> assignments
                 .computeIfAbsent(partition.topic(), topic -> new HashMap<>())
-                .put(partition.index(), partition.replicas().stream().map(Node::id).toList()));
+                .put(
+                        partition.index(),
+                        partition.replicas().stream().map(Node::id).toList()));
         return assignments;
     }
 
@@ -63,14 +65,16 @@ public final class ReplicaPlanner {
 
     private void addReplica(Partition partition) {
         List<Node> replicas = partition.replicas();
-        List<String> usedRacks = replicas.stream().filter(Node::hasRack).map(Node::rack).toList();
+        List<String> usedRacks =
+                replicas.stream().filter(Node::hasRack).map(Node::rack).toList();
         Node selected = brokers.stream()
                 .filter(broker -> !replicas.contains(broker))
                 .min(Comparator.comparing((Node broker) -> broker.hasRack() && usedRacks.contains(broker.rack()))
                         .thenComparingDouble(broker -> brokerTraffic.getOrDefault(broker, 0.0))
                         .thenComparingInt(Node::id))
                 .orElseThrow();
-        brokerTraffic.merge(selected, partition.traffic() * (replicas.isEmpty() ? LEADER_TRANSFER_COUNT : 1), Double::sum);
+        brokerTraffic.merge(
+                selected, partition.traffic() * (replicas.isEmpty() ? LEADER_TRANSFER_COUNT : 1), Double::sum);
         replicas.add(selected);
     }
 }

@@ -1,6 +1,5 @@
 package fraudchecker.distributed.load;
 
-import java.util.BitSet;
 import fraudchecker.distributed.log.Share;
 import fraudchecker.distributed.log.Stage;
 import fraudchecker.kafka.Clients;
@@ -12,6 +11,7 @@ import fraudchecker.workload.EventGenerator;
 import fraudchecker.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,8 +62,8 @@ public record ShareGenerator(Topics topics, Workload workload, Share share, int 
                         nextIndex < stage.endIndex() && chunks.size() < MAX_QUEUED_CHUNK_COUNT;
                         nextIndex += CHUNK_EVENT_COUNT) {
                     long startIndex = nextIndex;
-                    chunks.add(
-                            CompletableFuture.supplyAsync(() -> generateChunk(generator, partitions, stage, startIndex), executor));
+                    chunks.add(CompletableFuture.supplyAsync(
+                            () -> generateChunk(generator, partitions, stage, startIndex), executor));
                 }
                 for (Event event : chunks.remove().join()) {
                     long scheduledMicros = stage.getScheduledEpochMicros(event.index());

@@ -1,6 +1,5 @@
 package fraudchecker.distributed.load;
 
-import java.util.BitSet;
 import fraudchecker.distributed.digest.Digest;
 import fraudchecker.distributed.digest.DigestTable;
 import fraudchecker.distributed.digest.RecordDigester;
@@ -16,6 +15,7 @@ import fraudchecker.workload.EventGenerator;
 import fraudchecker.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -1,13 +1,12 @@
 package fraudchecker.distributed.load;
 
-import fraudchecker.workload.Workload;
 import fraudchecker.distributed.log.Share;
 import fraudchecker.kafka.Clients;
 import fraudchecker.kafka.Topics;
+import fraudchecker.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 

@@ -1,9 +1,5 @@
 package fraudchecker.distributed.load;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.stream.Collectors;
-import org.HdrHistogram.Histogram;
 import fraudchecker.distributed.digest.OutputTopic;
 import fraudchecker.distributed.digest.RecordDigester;
 import fraudchecker.distributed.log.LogFile;
@@ -19,7 +15,11 @@ import fraudchecker.workload.Identifiers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,9 @@ final class WatchRecorder {
                 List.copyOf(stages.subList(loggedStageCount, stages.size())),
                 longestGapMicros / 1000,
                 WatchEntry.encodeLatencies(latencies),
- partitionLatencies.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> WatchEntry.encodeHistogram(entry.getValue()))),
+                partitionLatencies.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, entry -> WatchEntry.encodeHistogram(entry.getValue()))),
                 digester.drainDigests(),
                 digester.drainDefects()));
         loggedStageCount = stages.size();
@@ -91,7 +93,9 @@ final class WatchRecorder {
             if (stage.containsEvent(eventIndex)) {
                 long latencyMicros = Math.max(0, epochMicros - stage.getScheduledEpochMicros(eventIndex));
                 latencies.addLatency(isHotCard(record.key()), latencyMicros);
-                partitionLatencies.computeIfAbsent(record.partition(), partition -> new Histogram(WatchEntry.SIGNIFICANT_DIGITS)).recordValue(latencyMicros);
+                partitionLatencies
+                        .computeIfAbsent(record.partition(), partition -> new Histogram(WatchEntry.SIGNIFICANT_DIGITS))
+                        .recordValue(latencyMicros);
                 long gapStartMicros = Math.max(stage.startEpochMicros(), lastScoreEpochMicros[record.partition()]);
                 longestGapMicros = Math.max(longestGapMicros, epochMicros - gapStartMicros);
                 lastScoreEpochMicros[record.partition()] = epochMicros;

@@ -1,6 +1,5 @@
 package fraudchecker.distributed.log;
 
-import java.util.Map;
 import fraudchecker.distributed.digest.Digest;
 import fraudchecker.distributed.digest.OutputTopic;
 import fraudchecker.verify.Defect;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -44,7 +44,9 @@ public record WatchEntry(
     }
 
     public void addPartitionLatenciesTo(Map<Integer, Histogram> sums) {
-        partitionLatencies.forEach((partition, text) -> sums.computeIfAbsent(partition, key -> new Histogram(SIGNIFICANT_DIGITS)).add(decodeHistogram(text)));
+        partitionLatencies.forEach(
+                (partition, text) -> sums.computeIfAbsent(partition, key -> new Histogram(SIGNIFICANT_DIGITS))
+                        .add(decodeHistogram(text)));
     }
 
     public static String encodeHistogram(Histogram histogram) {

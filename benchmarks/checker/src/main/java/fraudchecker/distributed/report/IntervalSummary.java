@@ -1,6 +1,5 @@
 package fraudchecker.distributed.report;
 
-import org.HdrHistogram.Histogram;
 import fraudchecker.distributed.log.HostEntry;
 import fraudchecker.distributed.log.WatchEntry;
 import fraudchecker.watch.LatencyHistograms;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 
 /**
  * The scores that became visible in an interval, and the resources that all hosts used in it.
@@ -54,7 +54,7 @@ public record IntervalSummary(
                 seconds,
                 eventCount / seconds,
                 latencies.summarizeLatencies(),
- summarizePartitions(watchEntries),
+                summarizePartitions(watchEntries),
                 watchEntries.stream().mapToLong(WatchEntry::longestGapMs).max().orElse(0),
                 cores,
                 systemCpuMs == 0 ? 0 : eventCount * 1000 / systemCpuMs,

@@ -99,10 +99,9 @@ public final class RunLogs {
     public List<String> formatTimeline() {
         NavigableMap<Long, Stage> stagesByStart = new TreeMap<>();
         stages.values().forEach(stage -> stagesByStart.put(getStartSecond(stage), stage));
-        List<String> rows = new ArrayList<>(
-                List.of(
-                        "stage,second,epoch_second,event_count,longest_gap_ms,other_cards_p50_ms,other_cards_p99_ms,hot_card_p50_ms,hot_card_p99_ms,"
- + "median_partition_p99_ms,p90_partition_p99_ms"));
+        List<String> rows = new ArrayList<>(List.of(
+                "stage,second,epoch_second,event_count,longest_gap_ms,other_cards_p50_ms,other_cards_p99_ms,hot_card_p50_ms,hot_card_p99_ms,"
+                        + "median_partition_p99_ms,p90_partition_p99_ms"));
         for (long second = stagesByStart.firstKey(); second <= watchEntries.lastKey(); second++) {
             var stage = stagesByStart.floorEntry(second);
             IntervalSummary summary = summarizeSeconds(second, second + 1);
@@ -115,7 +114,9 @@ public final class RunLogs {
                             summary.longestPartitionGapMs(),
                             formatPercentiles(summary.latencyMs().otherCards()),
                             formatPercentiles(summary.latencyMs().hotCard()),
- summary.partitionLatencyMs().isEmpty() ? "," : summary.selectPartitionP99(0.5) + "," + summary.selectPartitionP99(0.9)));
+                            summary.partitionLatencyMs().isEmpty()
+                                    ? ","
+                                    : summary.selectPartitionP99(0.5) + "," + summary.selectPartitionP99(0.9)));
         }
         return rows;
     }

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlannerTest {
     private static final Topics TOPICS = new Topics("unused", "");
-    private static final Workload WORKLOAD = Workload.parseProperties(Map.of("partitions", 100, "hot_card_share", 0.05));
+    private static final Workload WORKLOAD =
+            Workload.parseProperties(Map.of("partitions", 100, "hot_card_share", 0.05));
 
     @ParameterizedTest
     @ValueSource(ints = {6, 18, 24})
@@ -43,6 +44,8 @@ class ReplicaPlannerTest {
     void assignsOneReplicaOnSingleBroker() {
         var assignments = ReplicaPlanner.assignReplicas(List.of(new Node(1, "unused", 0)), TOPICS, WORKLOAD);
 
-        assertThat(assignments.get(TOPICS.getExpiredHolds()).values()).hasSize(100).containsOnly(List.of(1));
+        assertThat(assignments.get(TOPICS.getExpiredHolds()).values())
+                .hasSize(100)
+                .containsOnly(List.of(1));
     }
 }

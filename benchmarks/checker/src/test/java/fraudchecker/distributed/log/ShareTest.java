@@ -20,7 +20,8 @@ class ShareTest {
                 .mapToObj(index -> new Share(index, 50).selectPartitions(workload))
                 .toList();
 
-        assertThat(shares.get(0).stream()).containsExactly(workload.computePartition(Utf8.encodeText(Identifiers.HOT_CARD_ID)));
+        assertThat(shares.get(0).stream())
+                .containsExactly(workload.computePartition(Utf8.encodeText(Identifiers.HOT_CARD_ID)));
         assertThat(shares.subList(1, 50)).extracting(BitSet::cardinality).containsOnly(2, 3);
         assertThat(shares.stream().flatMapToInt(BitSet::stream).sorted().toArray())
                 .isEqualTo(IntStream.range(0, 100).toArray());

@@ -20,7 +20,13 @@ class IntervalSummaryTest {
                 new HostEntry("c", "kafka", 0, Map.of(), Map.of("broker", 4000L)));
 
         IntervalSummary summary = IntervalSummary.summarizeEntries(
-                2, List.of(createEntry(0, 490, 10_000, 7), createEntry(1, 480, 10_000, 7), createEntry(2, 10, 10_000, 7),  createEntry(2, 20, 500_000, 90)), hosts);
+                2,
+                List.of(
+                        createEntry(0, 490, 10_000, 7),
+                        createEntry(1, 480, 10_000, 7),
+                        createEntry(2, 10, 10_000, 7),
+                        createEntry(2, 20, 500_000, 90)),
+                hosts);
 
         assertThat(summary.eventsPerSecond()).isEqualTo(500);
         assertThat(summary.latencyMs().otherCards().p50()).isBetween(10.0, 10.1);
@@ -39,6 +45,13 @@ class IntervalSummaryTest {
         LatencyHistograms latencies = new LatencyHistograms(2);
         latencies.otherCards().recordValueWithCount(latencyMicros, eventCount);
         return new WatchEntry(
-                new Share(0, 1), 0, List.of(), gapMs, WatchEntry.encodeLatencies(latencies), Map.of(partition, WatchEntry.encodeHistogram(latencies.otherCards())), List.of(), List.of());
+                new Share(0, 1),
+                0,
+                List.of(),
+                gapMs,
+                WatchEntry.encodeLatencies(latencies),
+                Map.of(partition, WatchEntry.encodeHistogram(latencies.otherCards())),
+                List.of(),
+                List.of());
     }
 }

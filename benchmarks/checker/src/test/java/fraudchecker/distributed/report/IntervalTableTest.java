@@ -58,7 +58,8 @@ class IntervalTableTest {
                 second,
                 List.of(STAGE),
                 0,
-                WatchEntry.encodeLatencies(latencies), Map.of(),
+                WatchEntry.encodeLatencies(latencies),
+                Map.of(),
                 List.of(),
                 List.of());
     }

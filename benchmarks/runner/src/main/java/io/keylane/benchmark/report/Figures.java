@@ -75,6 +75,7 @@ public final class Figures {
         addP99(Metric.OTHER_CARDS_P99_MS, latencies.otherCards());
         Map<String, WatchReport.Percentiles> groups =
                 Objects.requireNonNullElse(steadyState.groupLatencyMs(), Map.of());
+        addPartitionLatencies(groups);
         addP99(Metric.HOT_CARD_PARTITION_P99_MS, groups.get("hot_card_partition"));
         addP99(Metric.HOT_CARD_TASK_P99_MS, groups.get("hot_card_task"));
         addP99(Metric.HOT_MERCHANT_TASK_P99_MS, groups.get("hot_merchant_task"));
@@ -82,6 +83,24 @@ public final class Figures {
                 Objects.requireNonNullElse(steadyState.timerLatencyMs(), Map.of());
         addTimers(Metric.EXPIRED_HOLDS_P99_MS, Metric.EXPIRED_HOLDS_MAX_MS, timers.get("expired_holds"));
         addTimers(Metric.MERCHANT_WINDOWS_P99_MS, Metric.MERCHANT_WINDOWS_MAX_MS, timers.get("merchant_windows"));
+    }
+
+    private void addPartitionLatencies(Map<String, WatchReport.Percentiles> groups) {
+        List<WatchReport.Percentiles> partitions = groups.entrySet().stream()
+                .filter(group -> group.getKey().startsWith("output_partition_"))
+                .map(Map.Entry::getValue)
+                .toList();
+        if (!partitions.isEmpty()) {
+            addValue(
+                    Metric.MEDIAN_PARTITION_P99_MS,
+                    WatchReport.selectQuantile(partitions, WatchReport.Percentiles::p99, 0.5));
+            addValue(
+                    Metric.MEDIAN_PARTITION_MAX_MS,
+                    WatchReport.selectQuantile(partitions, WatchReport.Percentiles::max, 0.5));
+            addValue(
+                    Metric.WORST_PARTITION_P99_MS,
+                    WatchReport.selectQuantile(partitions, WatchReport.Percentiles::p99, 1));
+        }
     }
 
     private void addTimers(Metric p99Metric, Metric maxMetric, WatchReport.@Nullable Percentiles percentiles) {

@@ -29,6 +29,8 @@ public final class Report {
             Map.entry("lookup-errors", Metric.LOOKUP_ERRORS),
             Map.entry("window-p99", Metric.WINDOW_P99_MS),
             Map.entry("recovery-s", Metric.RECOVERY_SECONDS),
+            Map.entry("partition-p99", Metric.MEDIAN_PARTITION_P99_MS),
+            Map.entry("longest-gap", Metric.LONGEST_PARTITION_GAP_MS),
             Map.entry("memory-%", Metric.STORAGE_MEMORY_PERCENT),
             Map.entry("device-reads", Metric.DEVICE_READS_PER_EVENT),
             Map.entry("checkpoint-p99", Metric.CHECKPOINT_P99_MS),

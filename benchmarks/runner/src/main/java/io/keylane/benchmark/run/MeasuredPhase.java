@@ -6,6 +6,7 @@ import fraudchecker.watch.WatchReport;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.benchmark.process.ChildProcess;
+import io.keylane.benchmark.process.ProcessStalls;
 import io.keylane.benchmark.process.ThreadCpuMeter;
 import io.keylane.benchmark.report.CpuSamples;
 import io.keylane.benchmark.report.Figures;
@@ -13,6 +14,7 @@ import io.keylane.benchmark.report.LatencyPlot;
 import io.keylane.benchmark.report.Metric;
 import io.keylane.benchmark.report.Timeline;
 import io.keylane.benchmark.scenario.Case;
+import io.keylane.benchmark.scenario.StallPattern;
 import io.keylane.benchmark.system.MeasuredSystem;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.StartupException;
@@ -25,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -84,7 +87,10 @@ final class MeasuredPhase {
             sampleUntil(watcher, monitor, startEpochMs + disturbance.startSeconds() * 1000);
             injector.injectFault(plan.benchmarkCase().getFault());
         }
-        sampleUntil(watcher, monitor, Long.MAX_VALUE);
+        try (ProcessStalls stalls = new ProcessStalls()) {
+            scheduleStalls(stalls, startEpochMs);
+            sampleUntil(watcher, monitor, Long.MAX_VALUE);
+        }
         WatchReport report = watcher.waitForReport(WatchReport.class);
         figures.putAll(Figures.summarizeWatch(report));
         figures.putAll(monitor.computeFigures(Math.max(1, report.eventCount())));
@@ -98,6 +104,27 @@ final class MeasuredPhase {
             }
         }
         return report;
+    }
+
+    private void scheduleStalls(ProcessStalls stalls, long startEpochMs) {
+        StallPattern pattern = plan.benchmarkCase().getStallPattern();
+        if (pattern == StallPattern.NONE) {
+            return;
+        }
+        if (plan.load().rate() == 0) {
+            throw new StartupException("The stall pattern %s needs a --rate above 0".formatted(pattern));
+        }
+        double runSeconds =
+                (double) plan.load().workload().eventCount() / plan.load().rate()
+                        + (startEpochMs - System.currentTimeMillis()) / 1000.0;
+        Random random = new Random();
+        processIds.forEach((role, pids) -> {
+            List<Long> shuffledPids = new ArrayList<>(pids);
+            Collections.shuffle(shuffledPids, random);
+            for (int index = 0; index < shuffledPids.size(); index++) {
+                stalls.scheduleStalls(shuffledPids.get(index), pattern.planStalls(role, index, runSeconds, random));
+            }
+        });
     }
 
     /** Two replicas still give correct output, but not the figures of three. */

@@ -39,6 +39,7 @@ public final class Case {
     private String workloadName = "standard";
     private String target = "";
     private Fault fault = Fault.NONE;
+    private StallPattern stallPattern = StallPattern.NONE;
     private long rate;
     private long preloadRate;
     private long seconds;
@@ -91,6 +92,11 @@ public final class Case {
 
     Case setFault(Fault newFault) {
         fault = newFault;
+        return this;
+    }
+
+    Case setStallPattern(StallPattern pattern) {
+        stallPattern = pattern;
         return this;
     }
 
@@ -151,6 +157,10 @@ public final class Case {
 
     public Fault getFault() {
         return fault;
+    }
+
+    public StallPattern getStallPattern() {
+        return stallPattern;
     }
 
     public List<String> getSystemArguments() {

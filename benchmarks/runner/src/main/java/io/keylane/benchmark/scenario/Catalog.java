@@ -30,6 +30,7 @@ public final class Catalog {
         addLookupCases();
         addStallCases();
         addFaultCases(Math.round(FAULT_SHARE_OF_PEAK * peakRate));
+        addSlowMachineCases();
         addLargeStateCases();
         addScaleModelCases();
         addAblationCases();
@@ -225,6 +226,30 @@ public final class Catalog {
                 .setSeconds(60)
                 .setFault(Case.Fault.WORKER_KILLED)
                 .setTarget("recovery <= 10 s");
+    }
+
+    private void addSlowMachineCases() {
+        String quiet = addSlowMachineCase("quiet", StallPattern.NONE);
+        Metric p99 = Metric.MEDIAN_PARTITION_P99_MS;
+        addRatio(addSlowMachineCase("paused-worker", StallPattern.PAUSED_WORKER), quiet, p99, "<= 1.25");
+        addRatio(addSlowMachineCase("noisy", StallPattern.NOISY), quiet, p99, "<= 2");
+        addRatio(addSlowMachineCase("long-stalls", StallPattern.LONG_STALLS), quiet, p99, "<= 5");
+        addRatio(
+                addSlowMachineCase("lost-worker", StallPattern.LOST_WORKER),
+                quiet,
+                Metric.MEDIAN_PARTITION_MAX_MS,
+                "<= 2");
+    }
+
+    private String addSlowMachineCase(String variant, StallPattern pattern) {
+        return addCase("slow-machines/" + variant)
+                .setRate(100_000)
+                .setSeconds(60)
+                .setProperty("partitions", 16)
+                .setProperty("cards", 1_000_000)
+                .addArguments("--workers", "8", "--tasks-per-worker", "2", "--storage-nodes", "6")
+                .setStallPattern(pattern)
+                .getName();
     }
 
     private void addLargeStateCases() {

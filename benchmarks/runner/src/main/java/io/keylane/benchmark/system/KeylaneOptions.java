@@ -48,7 +48,10 @@ public final class KeylaneOptions {
 
     /** A case that has its own worker count also has its own task count. */
     List<String> formatArguments(List<String> caseArguments) {
-        List<String> arguments = new ArrayList<>(List.of("--storage-nodes=" + storageNodeCount));
+        List<String> arguments = new ArrayList<>();
+        if (!caseArguments.contains("--storage-nodes")) {
+            arguments.add("--storage-nodes=" + storageNodeCount);
+        }
         if (!caseArguments.contains("--workers")) {
             arguments.addAll(List.of("--workers=" + workerCount, "--tasks-per-worker=" + tasksPerWorker));
         }

@@ -31,7 +31,7 @@ class ReportTest {
                 List.of(
                         "headline 3/4 passed ev/cpu-s=600 (500-900) FAILED: detail",
                         "flink-local/backlog 1/1 passed ev/cpu-s=200",
-                        "headline : flink-local/backlog, events_per_cpu_second: 3.00 (target >= 2)"),
+                        "headline : flink-local/backlog, events_per_cpu_second: 3.00 (target >= 2.5)"),
                 report.formatSummary().lines().toList());
         assertTrue(report.hasFailure());
         assertTrue(Files.readAllLines(directory.resolve("results.md"))

@@ -71,7 +71,8 @@ public final class KafkaUnderTest implements AutoCloseable {
         try (TopicAdmin admin = new TopicAdmin(topics)) {
             admin.createTopics(
                     partitionCount,
-                    topics.getJobTopics().stream().collect(Collectors.toMap(topic -> topic, topic -> config)));
+                    topics.getJobTopics().stream().collect(Collectors.toMap(topic -> topic, topic -> config)),
+                    Map.of());
         }
         ProbeClient.createTopics(topics, partitionCount, usesTransactions);
     }
