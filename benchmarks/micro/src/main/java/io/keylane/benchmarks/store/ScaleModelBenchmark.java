@@ -1,5 +1,10 @@
 package io.keylane.benchmarks.store;
 
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.ShardImport;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import org.jspecify.annotations.Nullable;
 import fraudchecker.workload.Workload;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
@@ -63,8 +68,14 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
     @Option(names = "--batch-size", description = "Keys per read batch.")
     private int batchSize = 140;
 
-    @Option(names = "--live-size", description = "Ends with a merge of all runs, and prints their size.")
+    @Option(names = "--live-size", description = "Ends with the purge of an erasure, and prints the size of the runs.")
     private boolean printsLiveSize;
+
+    @Option(names = "--restore", description = "Starts with a restore of the store in this directory, with another hash seed.")
+    private @Nullable Path restoredDirectory;
+
+    private double peakUsedBytes;
+    private double peakFileBytes;
 
     private final MeterRegistry meters = new SimpleMeterRegistry();
     private final Map<String, Double> previousTotals = new HashMap<>();
@@ -77,18 +88,38 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
     public Integer call() throws IOException {
         Workload workload = Workload.loadFile(workloadFile, overrides);
         try (StateStore store = StateStores.open(
-                directory, new StoreMemory(cacheMib << 20, offHeapMib << 20, 48 << 20), workload.seed(), meters)) {
+                directory, new StoreMemory(cacheMib << 20, offHeapMib << 20, 48 << 20), workload.seed() + (restoredDirectory == null ? 0 : 1), meters)) {
+            if (restoredDirectory != null) {
+                restoreShards(restoredDirectory, store);
+            }
             replayEvents(
                     new PaymentReplay(workload, store, shardCount, batchSize),
                     store.getPosition(0).checkpoint().epoch());
             StoreBenchmark.flushStore(store);
-            if (printsLiveSize) {
+            System.out.printf("peak_used_mb=%.0f peak_file_mb=%.0f%n", peakUsedBytes / 1e6, peakFileBytes / 1e6);
+if (printsLiveSize) {
+long startNanos = System.nanoTime();
                 store.purgeShards(Arrays.stream(store.listShards()).boxed().toList())
                         .join();
-                System.out.printf("merged_mb=%.0f%n", readMeter("disk.used.bytes") / 1e6);
+                System.out.printf("live_mb=%.0f purge_s=%.1f%n", readMeter("disk.used.bytes") / 1e6, (System.nanoTime() - startNanos) / 1e9);
             }
         }
         return 0;
+    }
+
+    private static void restoreShards(Path sourceDirectory, StateStore target) {
+        try (StateStore source = StateStores.open(sourceDirectory, new StoreMemory(16 << 20, 16 << 20), 0, new SimpleMeterRegistry())) {
+            for (long shard : source.listShards()) {
+                try (ShardSnapshot snapshot = source.openSnapshot(shard)) {
+                    ShardImport restore = target.openRestore(shard, snapshot.getPosition(), snapshot.listRuns());
+                    while (!restore.isComplete()) {
+                        RunQuery query = restore.createQueries().get(0);
+                        restore.acceptPage(query, snapshot.readRun(query, RunPage.MAX_BYTES));
+                    }
+                    target.finishImports(List.of(restore));
+                }
+            }
+        }
     }
 
     private void replayEvents(PaymentReplay replay, long startEpoch) {
@@ -100,6 +131,8 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
                 checkpoints.add(CompletableFuture.supplyAsync(() -> replay.prepareCheckpoint(epoch)));
             }
             checkpoints.remove().join().run();
+            peakUsedBytes = Math.max(peakUsedBytes, readMeter("disk.used.bytes"));
+            peakFileBytes = Math.max(peakFileBytes, readMeter("disk.file.bytes"));
             long replayedCount = count * PaymentReplay.EVENTS_PER_CHECKPOINT;
             LockSupport.parkNanos((long) (1e9 * replayedCount / rate) - (System.nanoTime() - startNanos));
             if (replayedCount % intervalEventCount == 0) {

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.api.state.State;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
 import java.util.ArrayList;
@@ -34,8 +35,11 @@ final class CompactionPolicy {
 
     private static final double MAX_GARBAGE_FRACTION = 0.4;
 
+    /** A time partition is mostly expired at about this fraction of its shard. */
+    private static final double MAX_EXPIRED_FRACTION_PER_RUN = 0.19;
+
     enum Purpose {
-        /** The runs have mostly expired, so the merge writes little. */
+        /** The merge drops expired entries, and mixes no time partitions. */
         EXPIRY,
         SPACE,
         RUN_COUNT,
@@ -68,7 +72,8 @@ final class CompactionPolicy {
     List<Choice> listChoices(List<RunStatistics> runs, long watermark) {
         List<Choice> choices = new ArrayList<>();
         addExpiredRuns(runs, watermark, choices);
-        if (choices.isEmpty() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
+addPartlyExpiredRuns(runs, watermark, choices);
+if (choices.isEmpty() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
             choices.add(new Choice(0, runs.size(), Purpose.SPACE));
         }
         for (int start = 0, end = 0; start < runs.size(); start = ++end) {
@@ -98,6 +103,26 @@ final class CompactionPolicy {
                     sumDataBytes(runs.subList(end, runs.size())) <= sumDataBytes(runs.subList(start, end));
             choices.add(new Choice(start, includesOlderRuns ? runs.size() : end, Purpose.EXPIRY));
         }
+    }
+
+    /** A run that covers several partitions, as after an import, is rewritten alone, and so shrinks until partitions replace it. */
+    private static void addPartlyExpiredRuns(List<RunStatistics> runs, long watermark, List<Choice> choices) {
+        double maxExpiredBytes = MAX_EXPIRED_FRACTION_PER_RUN * sumDataBytes(runs);
+        for (int index = 1; index < runs.size() && choices.isEmpty(); index++) {
+            RunStatistics run = runs.get(index);
+            if (run.getMedianExpiry() != State.NO_EXPIRY && run.estimateExpiredBytes(watermark) >= maxExpiredBytes) {
+                choices.add(new Choice(index, index + 1, Purpose.EXPIRY));
+            }
+        }
+    }
+
+    /** Returns the index from which on {@code runs} are one closed run, or only open ones. */
+    int findOldestPartitionStart(List<RunStatistics> runs) {
+        int start = runs.size() - 1;
+        while (start > 0 && !partitions.isClosed(runs.get(start)) && !partitions.isClosed(runs.get(start - 1))) {
+            start--;
+        }
+        return start;
     }
 
     /** Adds the merges of the first runs of {@code [start, end)}, of which none is closed, the longest first. */

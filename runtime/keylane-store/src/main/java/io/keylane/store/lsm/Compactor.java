@@ -35,8 +35,13 @@ final class Compactor {
     private static final Duration MAX_STEP_LAG = Duration.ofMillis(10);
 
     private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofSeconds(10);
+    private static final long MIN_PURGE_BYTES_PER_SECOND = 128 << 20;
 
-    record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, boolean isLarge, boolean isPurge, Purpose purpose) {}
+    /**
+     * @param hidingRuns the newer runs that a purge has yet to rewrite. The output omits their keys, so those runs then
+     *     need no tombstones.
+     */
+    record Merge(Shard shard, List<Run> inputs, List<Run> hidingRuns, Run[] olderRuns, boolean isLarge, boolean isPurge, Purpose purpose) {}
 
     private final StoreContext context;
     private final StoreLock lock;
@@ -52,6 +57,7 @@ final class Compactor {
     /** The {@link RunConsumer} is asked for queries about every 50 ms. */
     private final Pacer copyPacer = new Pacer(Duration.ofMillis(60));
 
+    private final Pacer purgePacer = new Pacer(MAX_STEP_LAG, MIN_PURGE_BYTES_PER_SECOND);
     private int smallMergeCount;
     private int largeMergeCount;
     private boolean hasPostponedMerge;
@@ -125,6 +131,7 @@ final class Compactor {
         smallMergePacer.recordFlush(byteCount, context.runtime().getNanos());
         largeMergePacer.recordFlush(byteCount, context.runtime().getNanos());
         copyPacer.recordFlush(byteCount, context.runtime().getNanos());
+        purgePacer.recordFlush(byteCount, context.runtime().getNanos());
     }
 
     void recordStep(Merge merge, long byteCount) {
@@ -145,7 +152,10 @@ final class Compactor {
     }
 
     private Pacer getPacer(Merge merge) {
-        return merge.isLarge() ? largeMergePacer : smallMergePacer;
+        if (merge.isPurge()) {
+ return purgePacer;
+ }
+ return merge.isLarge() ? largeMergePacer : smallMergePacer;
     }
 
     Pacer getCopyPacer() {
@@ -211,7 +221,7 @@ final class Compactor {
         }
     }
 
-    /** Queues a merge of all runs, which drops each deleted and overwritten entry. The caller holds the lock. */
+    /** Queues a rewrite of all runs, which drops each deleted and overwritten entry. The caller holds the lock. */
     void requestFullMerge(Shard shard) {
         shard.isFullMergeRequested = true;
         addCandidate(shard);
@@ -238,9 +248,7 @@ final class Compactor {
         }
         Run[] runs = shard.view.runs();
         int barrierIndex = MergeBarrier.countMergeableRuns(runs, shard.mergeBarrierEpoch);
-        Stream<Choice> choices = new CompactionPolicy(
-                        shard.id, context.getSizes().minRunBytes())
-                .listChoices(CompactionPolicy.getStatistics(runs), shard.flushedPosition.watermark()).stream()
+        Stream<Choice> choices = createPolicy(shard).listChoices(CompactionPolicy.getStatistics(runs), shard.flushedPosition.watermark()).stream()
                         .filter(choice -> choice.end() <= barrierIndex
                                 || (choice.start() >= barrierIndex && choice.purpose() == Purpose.EXPIRY));
         if (!shard.isRestore && (space.isScarce() || space.hasExcessFreeExtents())) {
@@ -284,15 +292,39 @@ final class Compactor {
         boolean isLarge = isLarge(inputs);
         largeMergeCount += isLarge ? 1 : 0;
         smallMergeCount += isLarge ? 0 : 1;
-        return new Merge(
-                shard, inputs, Arrays.copyOfRange(runs, choice.end(), runs.length), isLarge, isPurge, choice.purpose());
+        return isPurge
+                ? createPurgeStep(shard, inputs, isLarge)
+                : new Merge(shard, inputs, List.of(), Arrays.copyOfRange(runs, choice.end(), runs.length), isLarge, false, choice.purpose());
+    }
+
+    /** A purge rewrites one time partition after the other, oldest first, so it keeps them and needs space for only one. */
+    private Merge createPurgeStep(Shard shard, List<Run> remainingRuns, boolean isLarge) {
+        int start = shard.isRestore
+                ? 0
+                : createPolicy(shard).findOldestPartitionStart(remainingRuns.stream().map(Run::getStatistics).toList());
+        return new Merge(shard, remainingRuns.subList(start, remainingRuns.size()), remainingRuns.subList(0, start), new Run[0], isLarge, true, Purpose.SPACE);
+    }
+
+    private CompactionPolicy createPolicy(Shard shard) {
+        return new CompactionPolicy(shard.id, context.getSizes().minRunBytes());
+    }
+
+    /** Ends an installed step of a purge that has {@code hidingRuns}, in place of {@link #endMerge}, and returns the next. */
+    Merge continuePurge(Merge step) {
+        try (var unused = lock.acquire()) {
+            step.inputs().forEach(step.shard().compactingRuns::remove);
+            committer.requestCommit();
+        }
+        context.runs().releaseRuns(step.inputs());
+        return createPurgeStep(step.shard(), step.hidingRuns(), step.isLarge());
     }
 
     void installOutput(Merge merge, @Nullable Run output) {
         try (var unused = lock.acquire()) {
             if (!merge.shard().isDeleted) {
                 List<Run> inputs = merge.inputs();
-                CheckpointId end = inputs.get(0).getEndCheckpoint();
+                removePurgedBoundaries(merge);
+CheckpointId end = inputs.get(0).getEndCheckpoint();
                 if (output != null) {
                     output.setEndCheckpoint(end);
                     output.raiseReclaimedExpiry(inputs.get(0).getReclaimedExpiry());
@@ -304,7 +336,7 @@ final class Compactor {
                 // The merge may have taken only some runs of an import.
                 merge.shard().moveBoundary(inputs.get(inputs.size() - 1).getEndCheckpoint(), end);
                 merge.shard().extendNewestRun();
-                merge.shard().purgeCount += merge.isPurge() ? 1 : 0;
+                merge.shard().purgeCount += merge.isPurge() && merge.hidingRuns().isEmpty() ? 1 : 0;
                 committer.recordChange(inputs);
                 if (space.isScarce()) {
                     committer.requestCommit();
@@ -316,9 +348,19 @@ final class Compactor {
         context.runs().releaseRuns(Stream.ofNullable(output).toList());
     }
 
+    /** Purged runs represent a checkpoint only together: on another replica's older runs, they would revive deleted keys. */
+    private static void removePurgedBoundaries(Merge merge) {
+        if (!merge.hidingRuns().isEmpty()) {
+            CheckpointId end = merge.hidingRuns().get(0).getEndCheckpoint();
+            merge.hidingRuns().forEach(run -> run.setEndCheckpoint(end));
+            merge.inputs().forEach(run -> run.setEndCheckpoint(end));
+        }
+    }
+
     void endMerge(Merge merge) {
         try (var unused = lock.acquire()) {
             merge.inputs().forEach(merge.shard().compactingRuns::remove);
+merge.hidingRuns().forEach(merge.shard().compactingRuns::remove);
             if (merge.isLarge()) {
                 largeMergeCount--;
                 // Other shards may have been refused a large merge.
@@ -329,5 +371,6 @@ final class Compactor {
             }
         }
         context.runs().releaseRuns(merge.inputs());
+context.runs().releaseRuns(merge.hidingRuns());
     }
 }

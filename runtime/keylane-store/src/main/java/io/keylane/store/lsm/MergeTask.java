@@ -87,7 +87,11 @@ final class MergeTask implements BackgroundTask {
                         output, new RunComparison(context.hasher(), merge.inputs(), output, reclaimedExpiry));
             } else {
                 compactor.installOutput(merge, output);
-                endMerge(merge);
+                if (merge.hidingRuns().isEmpty()) {
+                    endMerge(merge);
+                } else {
+                    currentMerge = compactor.continuePurge(merge);
+                }
             }
         }
     }

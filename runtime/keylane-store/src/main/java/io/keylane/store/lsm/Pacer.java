@@ -8,7 +8,7 @@ import java.time.Duration;
  * {@link StoreLock}.
  */
 final class Pacer {
-    private static final double MIN_BYTES_PER_SECOND = 16 << 20;
+    private static final long DEFAULT_MIN_BYTES_PER_SECOND = 16 << 20;
 
     /** A flushed byte is merged 2 to 4 times. */
     private static final double BYTES_PER_FLUSHED_BYTE = 8;
@@ -18,11 +18,17 @@ final class Pacer {
     /** Work that is resumed up to this much after its due time keeps its rate. */
     private final long maxLagNanos;
 
+    private final double minBytesPerSecond;
     private double flushedBytesPerSecond;
     private long flushNanos;
     private long dueNanos;
 
     Pacer(Duration maxLag) {
+        this(maxLag, DEFAULT_MIN_BYTES_PER_SECOND);
+    }
+
+    Pacer(Duration maxLag, long minBytesPerSecond) {
+        this.minBytesPerSecond = minBytesPerSecond;
         maxLagNanos = maxLag.toNanos();
     }
 
@@ -34,7 +40,7 @@ final class Pacer {
     }
 
     void recordWork(long byteCount, long nowNanos) {
-        double bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, BYTES_PER_FLUSHED_BYTE * flushedBytesPerSecond);
+        double bytesPerSecond = Math.max(minBytesPerSecond, BYTES_PER_FLUSHED_BYTE * flushedBytesPerSecond);
         dueNanos = Math.max(dueNanos, nowNanos - maxLagNanos) + (long) (1e9 * byteCount / bytesPerSecond);
     }
 

@@ -1,5 +1,7 @@
 package io.keylane.store.lsm;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.Keys;
@@ -40,6 +42,10 @@ final class RunMerger {
     private final Scratch scratch;
     private final RunWriter writer;
     private final CursorMerger merger;
+    
+    /** The sources whose keys the output omits. */
+    private Set<SortedCursor> hidingSources = Set.of();
+
     private boolean keepsTombstones;
     private long workBytes;
     private long reclaimedExpiry = Long.MIN_VALUE;
@@ -110,9 +116,8 @@ final class RunMerger {
     static RunMerger createMerge(StoreContext context, Compactor.Merge merge, Scratch scratch) {
         List<RunStatistics> inputs =
                 merge.inputs().stream().map(Run::getStatistics).toList();
-        List<SortedCursor> sources =
-                merge.inputs().stream().map(Run::openCursor).toList();
-        return new RunMerger(
+        List<SortedCursor> sources = Stream.concat(merge.hidingRuns().stream(), merge.inputs().stream()).map(Run::openCursor).toList();
+        RunMerger merger = new RunMerger(
                 context,
                 merge.shard(),
                 sources,
@@ -121,6 +126,8 @@ final class RunMerger {
                 TimePartitions.findStartWatermark(inputs),
                 inputs.get(0).endWatermark(),
                 scratch);
+merger.hidingSources = Set.copyOf(sources.subList(0, merge.hidingRuns().size()));
+return merger;
     }
 
     /** Merges the next entries, and returns whether they were the last. */
@@ -139,7 +146,11 @@ final class RunMerger {
             if (entry == null) {
                 return true;
             }
-            copyEntry(entry);
+            if (hidingSources.contains(entry)) {
+                workBytes += DROPPED_ENTRY_WORK_BYTES;
+            } else {
+                copyEntry(entry);
+            }
         }
         return false;
     }

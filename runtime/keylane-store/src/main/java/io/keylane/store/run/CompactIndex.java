@@ -1,5 +1,8 @@
 package io.keylane.store.run;
 
+import io.keylane.store.memory.PagePool;
+import java.util.List;
+import java.util.ArrayList;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.key.Keys;
@@ -12,12 +15,45 @@ import io.keylane.store.memory.PagedBytes;
  * <pre>
  * block length, bytes that the next separator shares with the previous one, suffix length, suffix
  * </pre>
- *
- * @param offsets of each table's records, and of their end
  */
-record CompactIndex(PagedBytes records, int[] offsets) {
+final class CompactIndex {
+    /** Bounds the heap that a load needs, and the offsets, whatever the size of the run. */
+    static final int TABLES_PER_PART = 128;
+
+    /** @param offsets of each table's records, and of their end */
+    private record Part(PagedBytes records, int[] offsets) {}
+
+    private final List<Part> parts = new ArrayList<>();
+    private long byteCount;
+
+    /**
+     * Adds the next {@link #TABLES_PER_PART} tables, or the last ones, before any reader has this index. Returns false if
+     * {@code pool} has too few pages.
+     */
+    boolean tryAddPart(List<byte[]> sparseIndexes, PagePool pool) {
+        ByteWriter records = new ByteWriter();
+        int[] offsets = new int[sparseIndexes.size() + 1];
+        for (int table = 0; table < sparseIndexes.size(); table++) {
+            writeRecords(sparseIndexes.get(table), records);
+            offsets[table + 1] = records.getSize();
+        }
+        byteCount += records.getSize();
+        PagedBytes pages = new PagedBytes(pool).tryAppendBytes(records.getArray(), 0, records.getSize());
+        return pages != null && parts.add(new Part(pages, offsets));
+    }
+
+    /** Includes a part that did not fit. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Readers that start after this call must not find the index. */
+    void freePages() {
+        parts.forEach(part -> part.records.truncateBytes(0, empty -> {}));
+    }
+
     /** Appends the records of a table with {@code sparseIndex}. */
-    static void writeRecords(byte[] sparseIndex, ByteWriter writer) {
+    private static void writeRecords(byte[] sparseIndex, ByteWriter writer) {
         ByteWriter[] separators = {new ByteWriter(64), new ByteWriter(64)};
         for (int block = 1; block < SparseIndex.getPartCount(sparseIndex); block++) {
             ByteWriter separator = separators[block & 1];
@@ -34,9 +70,11 @@ record CompactIndex(PagedBytes records, int[] offsets) {
 
     /** Returns the start of the key's block in the high half and its end in the low half. */
     long findBlock(int tableNumber, int dataBytes, byte[] key, int keyOffset, int keyLength, BlockReader scratch) {
-        int length = offsets[tableNumber + 1] - offsets[tableNumber];
+        Part part = parts.get(tableNumber / TABLES_PER_PART);
+        int recordsOffset = part.offsets[tableNumber % TABLES_PER_PART];
+        int length = part.offsets[tableNumber % TABLES_PER_PART + 1] - recordsOffset;
         byte[] bytes = scratch.prepareBuffer(length);
-        records.getBytes(offsets[tableNumber], bytes, length);
+        part.records.getBytes(recordsOffset, bytes, length);
         ByteReader reader = new ByteReader(bytes, 0, length);
         long start = 0;
         // The previous separator is not above the key, and has matchedLength bytes in common with it.

@@ -185,23 +185,24 @@ public final class MetadataLoader {
 
     private void loadIndex(RunSlice slice) {
         List<Table> tables = slice.getTables();
-        ByteWriter records = new ByteWriter();
-        IntArrayList offsets = IntArrayList.of(0);
+        CompactIndex index = new CompactIndex();
         try {
-            for (int start = 0; start < tables.size(); start += BATCH_RANGE_COUNT) {
-                for (byte[] index : slice.run.indexes.readIndexes(
-                        tables.subList(start, Math.min(tables.size(), start + BATCH_RANGE_COUNT)))) {
-                    CompactIndex.writeRecords(index, records);
-                    offsets.add(records.getSize());
+            for (int start = 0; start < tables.size(); start += CompactIndex.TABLES_PER_PART) {
+                int end = Math.min(tables.size(), start + CompactIndex.TABLES_PER_PART);
+                boolean isAdded = index.tryAddPart(List.of(slice.run.indexes.readIndexes(tables.subList(start, end))), pool);
+                if (!isAdded) {
+                    slice.indexBytes = index.getByteCount() * tables.size() / end;
+                    index.freePages();
+                    return;
                 }
             }
         } catch (StoreException e) {
             LOG.warn("Cannot load an index of run={}", slice.run.getReference(), e);
             slice.isIndexUnreadable = true;
+            index.freePages();
             return;
         }
-        slice.indexBytes = records.getSize();
-        PagedBytes pages = new PagedBytes(pool).tryAppendBytes(records.getArray(), 0, records.getSize());
-        slice.index = pages == null ? null : new CompactIndex(pages, offsets.toIntArray());
+        slice.indexBytes = index.getByteCount();
+        slice.index = index;
     }
 }

@@ -108,7 +108,7 @@ public final class RunSlice {
 
     public long getOffHeapIndexBytes() {
         CompactIndex residentIndex = index;
-        return residentIndex == null ? 0 : residentIndex.records().getLength();
+        return residentIndex == null ? 0 : residentIndex.getByteCount();
     }
 
     public long getCachedTableBytes() {
@@ -126,7 +126,8 @@ public final class RunSlice {
     void dropIndex() {
         CompactIndex residentIndex = index;
         if (residentIndex != null) {
-            residentIndex.records().truncateBytes(0, empty -> index = null);
+            index = null;
+residentIndex.freePages();
         }
     }
 }

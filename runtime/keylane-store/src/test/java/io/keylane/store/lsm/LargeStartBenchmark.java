@@ -28,15 +28,15 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Opens a store with the metadata of 94 shards of 22 GB, and prints its heap and the time until its filters and indexes are
+ * Opens a store with the metadata of large shards, and prints its heap and the time until its filters and indexes are
  * loaded. It is among the tests because it needs the internal formats.
  *
- * <p>Arguments: an empty directory, and the off-heap budget in GiB. Each read takes as many bytes from a file of 2 GiB.
+ * <p>Arguments: an empty directory, the off-heap budget in GiB, the shard count, and the GB of each shard's time partitions.
+ * Each read takes as many bytes from a file of 2 GiB.
  */
 final class LargeStartBenchmark implements StoreDisk {
-    private static final int SHARD_COUNT = 94;
-    private static final long[] RUN_MEGABYTES = {16, 16, 16, 16, 128, 128, 128, 128, 1000, 1000, 4800, 4800, 4800, 4800
-    };
+    private static final int PARTITION_COUNT = 4;
+    private static final long[] OPEN_RUN_MEGABYTES = {16, 16, 16, 16, 128, 128, 128, 128, 1000, 1000};
     private static final long FILE_BYTES = 2L << 30;
 
     private final FileStoreDisk device;
@@ -48,7 +48,9 @@ final class LargeStartBenchmark implements StoreDisk {
     private final byte[] manifest;
     private long dataBytes;
 
-    private LargeStartBenchmark(Path directory, MemoryBudget budget) {
+    private LargeStartBenchmark(Path directory, MemoryBudget budget, int shardCount, long shardGigabytes) {
+        long[] runMegabytes = Arrays.copyOf(OPEN_RUN_MEGABYTES, OPEN_RUN_MEGABYTES.length + PARTITION_COUNT);
+        Arrays.fill(runMegabytes, OPEN_RUN_MEGABYTES.length, runMegabytes.length, 1000 * shardGigabytes / PARTITION_COUNT);
         device = new FileStoreDisk(directory);
         device.setCacheBypassed(true);
         byte[] chunk = new byte[1 << 20];
@@ -57,16 +59,16 @@ final class LargeStartBenchmark implements StoreDisk {
             device.writeData(address, chunk, 0, chunk.length);
         }
         List<Manifest.ShardEntry> shards = new ArrayList<>();
-        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        for (int shard = 0; shard < shardCount; shard++) {
             List<Manifest.RunEntry> runs = new ArrayList<>();
-            for (long megabytes : RUN_MEGABYTES) {
+            for (long megabytes : runMegabytes) {
                 RunReference run = addRun(new SyntheticRun(
                         dataBytes, megabytes * 1_000_000, budget.planLayout(2L << 40, megabytes * 1_000_000)));
                 runs.add(new Manifest.RunEntry(
-                        run, new CheckpointId(1, RUN_MEGABYTES.length - runs.size()), Long.MIN_VALUE));
+                        run, new CheckpointId(1, runMegabytes.length - runs.size()), Long.MIN_VALUE));
             }
             shards.add(new Manifest.ShardEntry(
-                    shard, StoreFixtures.createPosition(RUN_MEGABYTES.length), false, false, false, runs));
+                    shard, StoreFixtures.createPosition(runMegabytes.length), false, false, false, runs));
         }
         device.syncData();
         manifest = new Manifest(1, shards, List.of()).encode();
@@ -84,16 +86,17 @@ final class LargeStartBenchmark implements StoreDisk {
 
     public static void main(String[] arguments) throws InterruptedException {
         StoreMemory memory = new StoreMemory(680 << 20, Long.parseLong(arguments[1]) << 30);
-        StoreDisk disk = new LargeStartBenchmark(
+        int shardCount = Integer.parseInt(arguments[2]);
+StoreDisk disk = new LargeStartBenchmark(
                 Path.of(arguments[0]),
-                new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), 0, StoreSizes.DEFAULT));
+                new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), 0, StoreSizes.DEFAULT), shardCount, Long.parseLong(arguments[3]));
         MeterRegistry meters = new SimpleMeterRegistry();
         ToDoubleFunction<String> gigabytes =
                 name -> meters.get("keylane.store." + name + ".bytes").gauge().value() / 1e9;
         long startNanos = System.nanoTime();
         try (StateStore store =
                 LsmStateStore.open(disk, memory, 1, StoreSizes.DEFAULT, StoreRuntime.createThreaded(), meters)) {
-            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            for (int shard = 0; shard < shardCount; shard++) {
                 store.getRunExchange().orElseThrow().setRole(shard, shard % 3 == 0 ? Role.PRODUCER : Role.CONSUMER);
             }
             for (double loaded = -1;

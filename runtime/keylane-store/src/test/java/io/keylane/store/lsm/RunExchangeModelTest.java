@@ -206,6 +206,9 @@ class RunExchangeModelTest {
                     copyParts(snapshot, openImport(replica.store(), shard, snapshot), random.nextInt(1 << 16));
                 }
             }
+            case 13, 14 -> {
+                var unused = replica.store().purgeShards(List.of(shard));
+            }
             default -> {}
         }
     }

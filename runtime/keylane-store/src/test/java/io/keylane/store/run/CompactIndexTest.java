@@ -1,5 +1,7 @@
 package io.keylane.store.run;
 
+import java.util.List;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteWriter;
@@ -37,18 +39,19 @@ class CompactIndexTest {
                 dataBytes += random.nextInt(1, 20_000);
             }
             byte[] sparse = builder.buildIndex(dataBytes);
-            ByteWriter records = new ByteWriter();
-            CompactIndex.writeRecords(sparse, records);
-            CompactIndex compact = new CompactIndex(
-                    new PagedBytes(pool).tryAppendBytes(records.getArray(), 0, records.getSize()),
-                    new int[] {0, records.getSize()});
+            CompactIndex compact = new CompactIndex();
+            SparseIndex.Builder singleBlock = new SparseIndex.Builder();
+            singleBlock.addPart(new byte[0], 0, 0, 0);
+            byte[] other = singleBlock.buildIndex(1);
+            assertThat(compact.tryAddPart(Collections.nCopies(CompactIndex.TABLES_PER_PART, other), pool)).isTrue();
+            assertThat(compact.tryAddPart(List.of(sparse, other, sparse), pool)).isTrue();
 
             for (int query = 0; query < 500; query++) {
                 byte[] key = drawKey(random.nextInt(10));
                 int block = SparseIndex.findPart(sparse, key, 0, key.length);
                 long expectedRange = ((long) SparseIndex.getPartOffset(sparse, block) << 32)
                         | SparseIndex.getPartOffset(sparse, block + 1);
-                assertThat(compact.findBlock(0, dataBytes, key, 0, key.length, new BlockReader()))
+                assertThat(compact.findBlock(CompactIndex.TABLES_PER_PART + 2, dataBytes, key, 0, key.length, new BlockReader()))
                         .isEqualTo(expectedRange);
             }
         }
