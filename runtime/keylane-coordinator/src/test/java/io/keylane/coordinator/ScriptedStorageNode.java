@@ -86,7 +86,8 @@ final class ScriptedStorageNode implements MessageHandler {
                     job == null ? 0 : job.attempt(),
                     job == null ? CheckpointId.INITIAL : job.completed(),
                     laggingShards,
-                    new int[0]));
+                    new int[0],
+                    List.of()));
         });
         StorageReport report = new StorageReport(
                 environment.getEndpoint(),

@@ -28,6 +28,11 @@ public interface StateStore extends AutoCloseable {
 
     ShardPosition getDurablePosition(long shard);
 
+    /** Returns the size of the shard on the disk, without its filters and indexes. Does not block. */
+    default long sumRunBytes(long shard) {
+        return 0;
+    }
+
     /** Throws {@link StoreException} if a failure, also of background work, has stopped the store. Does not block. */
     void checkRunning();
 

@@ -1,11 +1,10 @@
 package io.keylane.benchmarks.store;
 
-import io.keylane.store.ShardSnapshot;
-import io.keylane.store.ShardImport;
-import io.keylane.protocol.message.RunMessage.RunQuery;
-import io.keylane.protocol.message.RunMessage.RunPage;
-import org.jspecify.annotations.Nullable;
 import fraudchecker.workload.Workload;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.store.ShardImport;
+import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
 import io.keylane.store.StoreMemory;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -71,7 +71,9 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
     @Option(names = "--live-size", description = "Ends with the purge of an erasure, and prints the size of the runs.")
     private boolean printsLiveSize;
 
-    @Option(names = "--restore", description = "Starts with a restore of the store in this directory, with another hash seed.")
+    @Option(
+            names = "--restore",
+            description = "Starts with a restore of the store in this directory, with another hash seed.")
     private @Nullable Path restoredDirectory;
 
     private double peakUsedBytes;
@@ -88,7 +90,10 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
     public Integer call() throws IOException {
         Workload workload = Workload.loadFile(workloadFile, overrides);
         try (StateStore store = StateStores.open(
-                directory, new StoreMemory(cacheMib << 20, offHeapMib << 20, 48 << 20), workload.seed() + (restoredDirectory == null ? 0 : 1), meters)) {
+                directory,
+                new StoreMemory(cacheMib << 20, offHeapMib << 20, 48 << 20),
+                workload.seed() + (restoredDirectory == null ? 0 : 1),
+                meters)) {
             if (restoredDirectory != null) {
                 restoreShards(restoredDirectory, store);
             }
@@ -97,18 +102,21 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
                     store.getPosition(0).checkpoint().epoch());
             StoreBenchmark.flushStore(store);
             System.out.printf("peak_used_mb=%.0f peak_file_mb=%.0f%n", peakUsedBytes / 1e6, peakFileBytes / 1e6);
-if (printsLiveSize) {
-long startNanos = System.nanoTime();
+            if (printsLiveSize) {
+                long startNanos = System.nanoTime();
                 store.purgeShards(Arrays.stream(store.listShards()).boxed().toList())
                         .join();
-                System.out.printf("live_mb=%.0f purge_s=%.1f%n", readMeter("disk.used.bytes") / 1e6, (System.nanoTime() - startNanos) / 1e9);
+                System.out.printf(
+                        "live_mb=%.0f purge_s=%.1f%n",
+                        readMeter("disk.used.bytes") / 1e6, (System.nanoTime() - startNanos) / 1e9);
             }
         }
         return 0;
     }
 
     private static void restoreShards(Path sourceDirectory, StateStore target) {
-        try (StateStore source = StateStores.open(sourceDirectory, new StoreMemory(16 << 20, 16 << 20), 0, new SimpleMeterRegistry())) {
+        try (StateStore source =
+                StateStores.open(sourceDirectory, new StoreMemory(16 << 20, 16 << 20), 0, new SimpleMeterRegistry())) {
             for (long shard : source.listShards()) {
                 try (ShardSnapshot snapshot = source.openSnapshot(shard)) {
                     ShardImport restore = target.openRestore(shard, snapshot.getPosition(), snapshot.listRuns());

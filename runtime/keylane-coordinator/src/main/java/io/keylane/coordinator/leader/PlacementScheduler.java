@@ -3,11 +3,14 @@ package io.keylane.coordinator.leader;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.planning.PlacementPlanner;
+import io.keylane.coordinator.planning.ShardWeights;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.ControlMessage.ShardSize;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the placement of one job changes. */
@@ -40,8 +43,14 @@ final class PlacementScheduler {
 
     /** Returns the next version of the job's placement, or null. Only a job that takes checkpoints can finish a move. */
     static @Nullable Placement findNextPlacement(LeaderContext context, StorageRegistry storage, JobRecord job) {
+        List<ShardSize> sizes = storage.listLiveReports().stream()
+                .flatMap(report -> report.jobs().stream())
+                .filter(report -> report.jobId() == job.jobId())
+                .flatMap(report -> report.largeShards().stream())
+                .toList();
         return PlacementPlanner.advancePlacement(
                 job.placement(),
+                ShardWeights.computeWeights(job.placement().getShardCount(), sizes),
                 storage.getViews(job),
                 storage.getCutOffNodes(job),
                 job.recoveryPoint().placementVersion(),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Places the replicas of a new job, and moves them: off lost and decommissioned nodes, into distinct zones, and onto
- * nodes that have fewer than the others.
+ * nodes that have fewer bytes than the others.
  *
  * <p>A move has three steps, each a placement version: add a learner; make it joint once it has caught up; replace the
  * old replica once a checkpoint has completed under the joint version. Cancelling is safe before the last step, since
@@ -36,14 +36,15 @@ public final class PlacementPlanner {
     /** A new leader knows neither the health nor the zone of a node before its report. */
     private final boolean areAllNodesKnown;
 
-    private PlacementPlanner(Placement placement, List<StorageNodeView> nodes, Set<String> cutOffNodes) {
+    private PlacementPlanner(
+            Placement placement, int[] shardWeights, List<StorageNodeView> nodes, Set<String> cutOffNodes) {
         this.cutOffNodes = cutOffNodes;
         this.placement = placement;
         this.nodes = nodes;
         this.replicas = placement.replicas().clone();
-        this.distribution = new ReplicaDistribution(nodes, replicas);
+        this.distribution = new ReplicaDistribution(nodes, replicas, shardWeights);
         this.areAllNodesKnown = nodes.stream().noneMatch(node -> node.health() == StorageNodeView.Health.UNKNOWN);
-        placement.moves().forEach(move -> distribution.moveReplica(move.fromNode(), move.toNode()));
+        placement.moves().forEach(move -> distribution.moveReplica(move.shard(), move.fromNode(), move.toNode()));
     }
 
     /**
@@ -54,15 +55,18 @@ public final class PlacementPlanner {
      */
     public static Placement createPlacement(int[] shardsInTaskOrder, List<StorageNodeView> nodes) {
         int shardCount = shardsInTaskOrder.length;
-        ReplicaDistribution distribution = new ReplicaDistribution(nodes, new int[0]);
+        ReplicaDistribution distribution =
+                new ReplicaDistribution(nodes, new int[0], ShardWeights.computeWeights(shardCount, List.of()));
         int[] firstReplicaCounts = new int[nodes.size()];
         List<int[]> replicaSets = new ArrayList<>();
         while (replicaSets.size() < shardCount) {
             List<Integer> shardNodes = new ArrayList<>();
             while (shardNodes.size() < Placement.REPLICA_COUNT) {
                 int node = distribution.selectNode(
-                        shardNodes.stream().mapToInt(Integer::intValue).toArray(), -1);
-                distribution.addReplica(node);
+                        replicaSets.size(),
+                        shardNodes.stream().mapToInt(Integer::intValue).toArray(),
+                        -1);
+                distribution.addReplica(replicaSets.size(), node);
                 shardNodes.add(node);
             }
             // Readers prefer the first replica. Alternating the others spreads a dead node's reads over both.
@@ -94,11 +98,12 @@ public final class PlacementPlanner {
      */
     public static @Nullable Placement advancePlacement(
             Placement placement,
+            int[] shardWeights,
             List<StorageNodeView> nodes,
             Set<String> cutOffNodes,
             int checkpointVersion,
             int maxMovesPerNode) {
-        PlacementPlanner planner = new PlacementPlanner(placement, nodes, cutOffNodes);
+        PlacementPlanner planner = new PlacementPlanner(placement, shardWeights, nodes, cutOffNodes);
         boolean isJointCommitted = checkpointVersion >= placement.version();
         // Each change is a new version, for which the joint moves would need another checkpoint.
         boolean canExtend = isJointCommitted || placement.moves().stream().noneMatch(ShardMove::isJoint);
@@ -122,16 +127,17 @@ public final class PlacementPlanner {
         StorageNodeView source = nodes.get(move.fromNode());
         StorageNodeView learner = nodes.get(move.toNode());
         int[] shardNodes = getShardNodes(move.shard());
-        distribution.moveReplica(move.toNode(), move.fromNode());
+        distribution.moveReplica(move.shard(), move.toNode(), move.fromNode());
         boolean isNeeded = !source.acceptsShards()
                 || !areAllNodesKnown
-                || distribution.isImprovement(shardNodes, move.fromNode(), move.toNode());
-        boolean isLastResort = source.needsReplacement() && distribution.selectNode(shardNodes, move.fromNode()) < 0;
+                || distribution.isImprovement(move.shard(), shardNodes, move.fromNode(), move.toNode());
+        boolean isLastResort =
+                source.needsReplacement() && distribution.selectNode(move.shard(), shardNodes, move.fromNode()) < 0;
         // Also if joint: the learner may have failed unnoticed, and finishing would delete a working replica.
         if (!isNeeded || learner.isUnavailable() || (learner.isDecommissioned() && !isLastResort)) {
             return;
         }
-        distribution.moveReplica(move.fromNode(), move.toNode());
+        distribution.moveReplica(move.shard(), move.fromNode(), move.toNode());
         boolean isCaughtUp = learner.placementVersion() == placement.version()
                 && !learner.laggingShards().contains(move.shard());
         if (cutOffNodes.contains(learner.endpoint().name())) {
@@ -172,7 +178,7 @@ public final class PlacementPlanner {
             int[] shardNodes = getShardNodes(shard);
             for (int node : shardNodes) {
                 if (nodes.get(node).needsReplacement() && !moves.containsKey(shard)) {
-                    int learner = distribution.selectReplacementNode(shardNodes, node);
+                    int learner = distribution.selectReplacementNode(shard, shardNodes, node);
                     if (learner >= 0) {
                         addMove(new ShardMove(shard, node, learner, false));
                     }
@@ -215,15 +221,15 @@ public final class PlacementPlanner {
                 .allMatch(node -> node.isAvailable() && !node.laggingShards().contains(shard));
         ShardMove bestMove = null;
         for (int source : shardNodes) {
-            int learner = distribution.selectNode(shardNodes, source);
+            int learner = distribution.selectNode(shard, shardNodes, source);
             if (learner >= 0 && nodes.get(source).isDecommissioned()) {
                 return new ShardMove(shard, source, learner, false);
             }
             if (learner >= 0
                     && isHealthy
-                    && distribution.isImprovement(shardNodes, source, learner)
+                    && distribution.isImprovement(shard, shardNodes, source, learner)
                     && (bestMove == null
-                            || distribution.getShardCount(source) > distribution.getShardCount(bestMove.fromNode()))) {
+                            || distribution.getWeightSum(source) > distribution.getWeightSum(bestMove.fromNode()))) {
                 bestMove = new ShardMove(shard, source, learner, false);
             }
         }
@@ -232,7 +238,7 @@ public final class PlacementPlanner {
 
     private void addMove(ShardMove move) {
         moves.put(move.shard(), move);
-        distribution.moveReplica(move.fromNode(), move.toNode());
+        distribution.moveReplica(move.shard(), move.fromNode(), move.toNode());
     }
 
     private int[] getShardNodes(int shard) {

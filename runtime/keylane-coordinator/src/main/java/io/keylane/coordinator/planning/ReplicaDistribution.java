@@ -8,89 +8,100 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Counts the replicas of one job per node, and judges locations: by distinct hosts, then by distinct zones, then by
- * equal counts. A node gets a replica only if it has the space.
+ * Sums the {@link ShardWeights} of one job's replicas per node, and judges locations: by distinct hosts, then by distinct zones,
+ * then by equal sums. A node gets a replica only if it has the space.
  */
 final class ReplicaDistribution {
     /** The fraction of a store's size that must remain free after a move, for merges and logs. */
     private static final double FREE_SPACE_FRACTION = 0.25;
 
+    /** A large shard's size varies as its partitions expire. Sums may differ by this part of the excess weights, so that no move follows. */
+    private static final int EXCESS_WEIGHT_PER_TOLERATED_DIFFERENCE = 8;
+
     private final List<StorageNodeView> nodes;
+    private final int[] shardWeights;
+    private final int[] weightSums;
     private final int[] hostIds;
-    private final int[] maxShardCounts;
+    private final int[] maxWeightSums;
     private final int[] zoneIds;
     private final int[] shardCounts;
 
-    ReplicaDistribution(List<StorageNodeView> nodes, int[] replicas) {
+    ReplicaDistribution(List<StorageNodeView> nodes, int[] replicas, int[] shardWeights) {
+        this.shardWeights = shardWeights;
         this.nodes = nodes;
         List<String> zones = nodes.stream().map(StorageNodeView::zone).toList();
         this.zoneIds = zones.stream().mapToInt(zones::indexOf).toArray();
         this.shardCounts = new int[nodes.size()];
-        Arrays.stream(replicas).forEach(this::addReplica);
+        this.weightSums = new int[nodes.size()];
+        IntStream.range(0, replicas.length)
+                .forEach(index -> addReplica(index / Placement.REPLICA_COUNT, replicas[index]));
         List<String> hosts = nodes.stream().map(node -> node.endpoint().host()).toList();
         this.hostIds = hosts.stream().mapToInt(hosts::indexOf).toArray();
-        this.maxShardCounts = computeMaxShardCounts();
+        this.maxWeightSums = computeMaxWeightSums();
     }
 
     /** Attributes all stored bytes to this job, so it overestimates a shard if there are several jobs. */
-    private int[] computeMaxShardCounts() {
+    private int[] computeMaxWeightSums() {
         double usedBytes = 0;
-        int replicaCount = 0;
+        int totalWeight = 0;
         for (int node = 0; node < nodes.size(); node++) {
             if (nodes.get(node).isAvailable() && shardCounts[node] > 0) {
                 usedBytes += nodes.get(node).diskUsage().usedBytes();
-                replicaCount += shardCounts[node];
+                totalWeight += weightSums[node];
             }
         }
-        double shardBytes = (1 + FREE_SPACE_FRACTION) * usedBytes / Math.max(1, replicaCount);
+        double shardBytes = (1 + FREE_SPACE_FRACTION) * usedBytes / Math.max(1, totalWeight);
         return IntStream.range(0, nodes.size())
                 .map(node -> {
                     DiskUsage usage = nodes.get(node).diskUsage();
                     double spareBytes = Math.max(0, usage.freeBytes() - FREE_SPACE_FRACTION * usage.usedBytes());
-                    return shardBytes == 0 ? Integer.MAX_VALUE : (int) (shardCounts[node] + spareBytes / shardBytes);
+                    return shardBytes == 0 ? Integer.MAX_VALUE : (int) (weightSums[node] + spareBytes / shardBytes);
                 })
                 .toArray();
     }
 
-    int getShardCount(int node) {
-        return shardCounts[node];
+    int getWeightSum(int node) {
+        return weightSums[node];
     }
 
-    void addReplica(int node) {
+    void addReplica(int shard, int node) {
         shardCounts[node]++;
+        weightSums[node] += shardWeights[shard];
     }
 
-    void moveReplica(int fromNode, int toNode) {
+    void moveReplica(int shard, int fromNode, int toNode) {
         shardCounts[fromNode]--;
-        shardCounts[toNode]++;
+        weightSums[fromNode] -= shardWeights[shard];
+        addReplica(shard, toNode);
     }
 
     /** Returns the best node outside {@code shardNodes} for another replica, or -1. {@code fromNode} may be -1. */
-    int selectNode(int[] shardNodes, int fromNode) {
-        return selectNode(shardNodes, fromNode, node -> nodes.get(node).acceptsShards());
+    int selectNode(int shard, int[] shardNodes, int fromNode) {
+        return selectNode(shard, shardNodes, fromNode, node -> nodes.get(node).acceptsShards());
     }
 
     /**
      * As {@link #selectNode}, but a lost replica that no other node can take goes to a decommissioned one. That node must
      * still hold shards of some job, since the operator may be deleting an empty one.
      */
-    int selectReplacementNode(int[] shardNodes, int lostNode) {
-        int bestNode = selectNode(shardNodes, lostNode);
+    int selectReplacementNode(int shard, int[] shardNodes, int lostNode) {
+        int bestNode = selectNode(shard, shardNodes, lostNode);
         return bestNode >= 0
                 ? bestNode
                 : selectNode(
+                        shard,
                         shardNodes,
                         lostNode,
                         node -> nodes.get(node).isAvailable() && nodes.get(node).isDraining());
     }
 
-    private int selectNode(int[] shardNodes, int fromNode, IntPredicate isEligible) {
+    private int selectNode(int shard, int[] shardNodes, int fromNode, IntPredicate isEligible) {
         int bestNode = -1;
         long bestCost = Long.MAX_VALUE;
         for (int node = 0; node < shardCounts.length; node++) {
-            long cost = (long) computeOverlap(shardNodes, fromNode, node) << Integer.SIZE | shardCounts[node];
+            long cost = (long) computeOverlap(shardNodes, fromNode, node) << Integer.SIZE | weightSums[node];
             if (cost < bestCost
-                    && shardCounts[node] < maxShardCounts[node]
+                    && weightSums[node] + shardWeights[shard] <= maxWeightSums[node]
                     && isEligible.test(node)
                     && Arrays.stream(shardNodes).noneMatch(isNode(node))) {
                 bestNode = node;
@@ -100,10 +111,12 @@ final class ReplicaDistribution {
         return bestNode;
     }
 
-    /** Each such move lowers the pairs of replicas on one host or in one zone, or else the variance of the counts, so they end. */
-    boolean isImprovement(int[] shardNodes, int fromNode, int toNode) {
+    /** Each such move lowers the pairs of replicas on one host or in one zone, or else the variance of the sums, so they end. */
+    boolean isImprovement(int shard, int[] shardNodes, int fromNode, int toNode) {
         int gain = computeOverlap(shardNodes, fromNode, fromNode) - computeOverlap(shardNodes, fromNode, toNode);
-        return gain > 0 || (gain == 0 && shardCounts[fromNode] - shardCounts[toNode] > 1);
+        int excessWeight = weightSums[fromNode] - shardCounts[fromNode] + weightSums[toNode] - shardCounts[toNode];
+        int toleratedDifference = shardWeights[shard] + excessWeight / EXCESS_WEIGHT_PER_TOLERATED_DIFFERENCE;
+        return gain > 0 || (gain == 0 && weightSums[fromNode] - weightSums[toNode] > toleratedDifference);
     }
 
     private static IntPredicate isNode(int node) {

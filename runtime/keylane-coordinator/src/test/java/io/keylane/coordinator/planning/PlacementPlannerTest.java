@@ -7,12 +7,14 @@ import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
+import io.keylane.protocol.message.ControlMessage.ShardSize;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,7 @@ final class PlacementPlannerTest {
     private final Set<Integer> drainingNodes = new HashSet<>();
     private final Set<Integer> decommissionedNodes = new HashSet<>();
     private final Set<String> cutOffNodes = new HashSet<>();
+    private final long[] shardBytes = new long[SHARD_COUNT];
     private int nodeCount;
     private int zoneCount = 1;
     private int nodesPerHost = 1;
@@ -92,6 +95,27 @@ final class PlacementPlannerTest {
                 .allSatisfy(shard -> assertThat(IntStream.range(0, Placement.REPLICA_COUNT)
                                 .map(index -> placement.getReplica(shard, index) / nodesPerHost))
                         .doesNotHaveDuplicates());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"48,3,29000,840000", "48,1,2900,84000", "9,3,290,30000"})
+    void balancesBytesBesideLargeShardAndMovesLittleWhileItsSizeVaries(
+            int count, int zones, long typicalMegabytes, long largeMegabytes) {
+        createPlacement(count, zones);
+        SplittableRandom random = new SplittableRandom(1);
+        Arrays.setAll(shardBytes, shard -> typicalMegabytes * random.nextLong(900_000, 1_100_000));
+        shardBytes[7] = largeMegabytes * 1_000_000;
+
+        assertThat((long) finishMoves(MAX_MOVES_PER_NODE)).isLessThan(4 * largeMegabytes / typicalMegabytes);
+
+        long[] nodeBytes = new long[count];
+        IntStream.range(0, placement.replicas().length)
+                .forEach(
+                        index -> nodeBytes[placement.replicas()[index]] += shardBytes[index / Placement.REPLICA_COUNT]);
+        Arrays.sort(nodeBytes);
+        assertThat((double) nodeBytes[count - 1] / nodeBytes[0]).isLessThan(1.15);
+        shardBytes[7] = largeMegabytes * 850_000;
+        assertThat(advancePlacement()).isNull();
     }
 
     @Test
@@ -203,7 +227,16 @@ final class PlacementPlannerTest {
 
     private Placement advancePlacement() {
         return PlacementPlanner.advancePlacement(
-                placement, createViews(placement.version()), cutOffNodes, placement.version(), MAX_MOVES_PER_NODE);
+                placement,
+                ShardWeights.computeWeights(
+                        SHARD_COUNT,
+                        IntStream.range(0, SHARD_COUNT)
+                                .mapToObj(shard -> new ShardSize(shard, shardBytes[shard]))
+                                .toList()),
+                createViews(placement.version()),
+                cutOffNodes,
+                placement.version(),
+                MAX_MOVES_PER_NODE);
     }
 
     private List<StorageNodeView> createViews(int version) {

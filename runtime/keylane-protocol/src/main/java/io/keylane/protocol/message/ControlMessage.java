@@ -420,7 +420,13 @@ public sealed interface ControlMessage extends Message {
             int highestAttempt,
             CheckpointId highestApplied,
             int[] laggingShards,
-            int[] missingShards) {}
+            int[] missingShards,
+            List<ShardSize> largeShards) {}
+
+    /** The size of a replica's runs. Nodes report it from {@code MIN_BYTES} on. */
+    record ShardSize(int shard, long byteCount) {
+        public static final long MIN_BYTES = 16 << 20;
+    }
 
     /**
      * The heartbeat of a storage node.

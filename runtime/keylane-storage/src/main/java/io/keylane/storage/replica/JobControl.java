@@ -4,6 +4,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
 import io.keylane.protocol.ShardCommits;
+import io.keylane.protocol.message.ControlMessage.ShardSize;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.storage.runtime.StorageContext;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the coordinator's placements and directives for one job, and reports. Thread ownership: the main loop. */
 public final class JobControl {
+    private static final int REPORTS_PER_SIZE_MEASUREMENT = 32;
+
     private record CommitSample(long nanos, CheckpointId commit) {}
 
     private final StorageContext context;
@@ -29,6 +32,8 @@ public final class JobControl {
 
     private @Nullable ServingCheck lastCheck;
     private boolean hasPlacement;
+    private List<ShardSize> largeShards = List.of();
+    private long reportCount;
     private boolean hasDirective;
     private StorageJobDirective latestDirective;
     private long latestDirectiveNanos;
@@ -270,7 +275,20 @@ public final class JobControl {
                                 && (shard.getState() != ShardReplica.State.LIVE
                                         || job.getProgress().getCommit(shard).isAfter(shard.getCommitted())))
                         .mapToInt(ShardReplica::getIndex)
-                        .toArray());
+                        .toArray(),
+                listLargeShards());
+    }
+
+    private List<ShardSize> listLargeShards() {
+        if (reportCount++ % REPORTS_PER_SIZE_MEASUREMENT == 0) {
+            largeShards = job.getShards().stream()
+                    .filter(ShardReplica::isOwned)
+                    .map(shard ->
+                            new ShardSize(shard.getIndex(), context.getStore().sumRunBytes(shard.getStoreShard())))
+                    .filter(size -> size.byteCount() >= ShardSize.MIN_BYTES)
+                    .toList();
+        }
+        return largeShards;
     }
 
     private void addShardCommits(ShardCommits commits, boolean arePinsKnown) {

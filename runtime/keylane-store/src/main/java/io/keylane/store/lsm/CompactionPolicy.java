@@ -72,8 +72,8 @@ final class CompactionPolicy {
     List<Choice> listChoices(List<RunStatistics> runs, long watermark) {
         List<Choice> choices = new ArrayList<>();
         addExpiredRuns(runs, watermark, choices);
-addPartlyExpiredRuns(runs, watermark, choices);
-if (choices.isEmpty() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
+        addPartlyExpiredRuns(runs, watermark, choices);
+        if (choices.isEmpty() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
             choices.add(new Choice(0, runs.size(), Purpose.SPACE));
         }
         for (int start = 0, end = 0; start < runs.size(); start = ++end) {

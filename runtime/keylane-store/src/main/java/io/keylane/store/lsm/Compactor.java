@@ -41,7 +41,14 @@ final class Compactor {
      * @param hidingRuns the newer runs that a purge has yet to rewrite. The output omits their keys, so those runs then
      *     need no tombstones.
      */
-    record Merge(Shard shard, List<Run> inputs, List<Run> hidingRuns, Run[] olderRuns, boolean isLarge, boolean isPurge, Purpose purpose) {}
+    record Merge(
+            Shard shard,
+            List<Run> inputs,
+            List<Run> hidingRuns,
+            Run[] olderRuns,
+            boolean isLarge,
+            boolean isPurge,
+            Purpose purpose) {}
 
     private final StoreContext context;
     private final StoreLock lock;
@@ -153,9 +160,9 @@ final class Compactor {
 
     private Pacer getPacer(Merge merge) {
         if (merge.isPurge()) {
- return purgePacer;
- }
- return merge.isLarge() ? largeMergePacer : smallMergePacer;
+            return purgePacer;
+        }
+        return merge.isLarge() ? largeMergePacer : smallMergePacer;
     }
 
     Pacer getCopyPacer() {
@@ -248,7 +255,10 @@ final class Compactor {
         }
         Run[] runs = shard.view.runs();
         int barrierIndex = MergeBarrier.countMergeableRuns(runs, shard.mergeBarrierEpoch);
-        Stream<Choice> choices = createPolicy(shard).listChoices(CompactionPolicy.getStatistics(runs), shard.flushedPosition.watermark()).stream()
+        Stream<Choice> choices =
+                createPolicy(shard)
+                        .listChoices(CompactionPolicy.getStatistics(runs), shard.flushedPosition.watermark())
+                        .stream()
                         .filter(choice -> choice.end() <= barrierIndex
                                 || (choice.start() >= barrierIndex && choice.purpose() == Purpose.EXPIRY));
         if (!shard.isRestore && (space.isScarce() || space.hasExcessFreeExtents())) {
@@ -294,15 +304,31 @@ final class Compactor {
         smallMergeCount += isLarge ? 0 : 1;
         return isPurge
                 ? createPurgeStep(shard, inputs, isLarge)
-                : new Merge(shard, inputs, List.of(), Arrays.copyOfRange(runs, choice.end(), runs.length), isLarge, false, choice.purpose());
+                : new Merge(
+                        shard,
+                        inputs,
+                        List.of(),
+                        Arrays.copyOfRange(runs, choice.end(), runs.length),
+                        isLarge,
+                        false,
+                        choice.purpose());
     }
 
     /** A purge rewrites one time partition after the other, oldest first, so it keeps them and needs space for only one. */
     private Merge createPurgeStep(Shard shard, List<Run> remainingRuns, boolean isLarge) {
         int start = shard.isRestore
                 ? 0
-                : createPolicy(shard).findOldestPartitionStart(remainingRuns.stream().map(Run::getStatistics).toList());
-        return new Merge(shard, remainingRuns.subList(start, remainingRuns.size()), remainingRuns.subList(0, start), new Run[0], isLarge, true, Purpose.SPACE);
+                : createPolicy(shard)
+                        .findOldestPartitionStart(
+                                remainingRuns.stream().map(Run::getStatistics).toList());
+        return new Merge(
+                shard,
+                remainingRuns.subList(start, remainingRuns.size()),
+                remainingRuns.subList(0, start),
+                new Run[0],
+                isLarge,
+                true,
+                Purpose.SPACE);
     }
 
     private CompactionPolicy createPolicy(Shard shard) {
@@ -324,7 +350,7 @@ final class Compactor {
             if (!merge.shard().isDeleted) {
                 List<Run> inputs = merge.inputs();
                 removePurgedBoundaries(merge);
-CheckpointId end = inputs.get(0).getEndCheckpoint();
+                CheckpointId end = inputs.get(0).getEndCheckpoint();
                 if (output != null) {
                     output.setEndCheckpoint(end);
                     output.raiseReclaimedExpiry(inputs.get(0).getReclaimedExpiry());
@@ -336,7 +362,8 @@ CheckpointId end = inputs.get(0).getEndCheckpoint();
                 // The merge may have taken only some runs of an import.
                 merge.shard().moveBoundary(inputs.get(inputs.size() - 1).getEndCheckpoint(), end);
                 merge.shard().extendNewestRun();
-                merge.shard().purgeCount += merge.isPurge() && merge.hidingRuns().isEmpty() ? 1 : 0;
+                merge.shard().purgeCount +=
+                        merge.isPurge() && merge.hidingRuns().isEmpty() ? 1 : 0;
                 committer.recordChange(inputs);
                 if (space.isScarce()) {
                     committer.requestCommit();
@@ -360,7 +387,7 @@ CheckpointId end = inputs.get(0).getEndCheckpoint();
     void endMerge(Merge merge) {
         try (var unused = lock.acquire()) {
             merge.inputs().forEach(merge.shard().compactingRuns::remove);
-merge.hidingRuns().forEach(merge.shard().compactingRuns::remove);
+            merge.hidingRuns().forEach(merge.shard().compactingRuns::remove);
             if (merge.isLarge()) {
                 largeMergeCount--;
                 // Other shards may have been refused a large merge.
@@ -371,6 +398,6 @@ merge.hidingRuns().forEach(merge.shard().compactingRuns::remove);
             }
         }
         context.runs().releaseRuns(merge.inputs());
-context.runs().releaseRuns(merge.hidingRuns());
+        context.runs().releaseRuns(merge.hidingRuns());
     }
 }

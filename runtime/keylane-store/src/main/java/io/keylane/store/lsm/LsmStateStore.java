@@ -187,6 +187,12 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public long sumRunBytes(long shardId) {
+        Shard shard = shards.findShard(shardId);
+        return shard == null ? 0 : CompactionPolicy.sumDataBytes(CompactionPolicy.getStatistics(shard.view.runs()));
+    }
+
+    @Override
     public void checkRunning() {
         lock.checkRunning();
     }

@@ -1,7 +1,5 @@
 package io.keylane.store.lsm;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.Keys;
@@ -15,6 +13,8 @@ import io.micrometer.core.instrument.Counter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges memtables or runs into one new run, in steps, and drops what no read can need. Not thread-safe. */
@@ -42,7 +42,7 @@ final class RunMerger {
     private final Scratch scratch;
     private final RunWriter writer;
     private final CursorMerger merger;
-    
+
     /** The sources whose keys the output omits. */
     private Set<SortedCursor> hidingSources = Set.of();
 
@@ -116,7 +116,9 @@ final class RunMerger {
     static RunMerger createMerge(StoreContext context, Compactor.Merge merge, Scratch scratch) {
         List<RunStatistics> inputs =
                 merge.inputs().stream().map(Run::getStatistics).toList();
-        List<SortedCursor> sources = Stream.concat(merge.hidingRuns().stream(), merge.inputs().stream()).map(Run::openCursor).toList();
+        List<SortedCursor> sources = Stream.concat(merge.hidingRuns().stream(), merge.inputs().stream())
+                .map(Run::openCursor)
+                .toList();
         RunMerger merger = new RunMerger(
                 context,
                 merge.shard(),
@@ -126,8 +128,8 @@ final class RunMerger {
                 TimePartitions.findStartWatermark(inputs),
                 inputs.get(0).endWatermark(),
                 scratch);
-merger.hidingSources = Set.copyOf(sources.subList(0, merge.hidingRuns().size()));
-return merger;
+        merger.hidingSources = Set.copyOf(sources.subList(0, merge.hidingRuns().size()));
+        return merger;
     }
 
     /** Merges the next entries, and returns whether they were the last. */

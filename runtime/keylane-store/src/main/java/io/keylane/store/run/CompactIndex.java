@@ -1,12 +1,12 @@
 package io.keylane.store.run;
 
-import io.keylane.store.memory.PagePool;
-import java.util.List;
-import java.util.ArrayList;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.key.Keys;
+import io.keylane.store.memory.PagePool;
 import io.keylane.store.memory.PagedBytes;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The block indexes of consecutive tables, outside the heap and in a third of the space of a {@link SparseIndex}. It

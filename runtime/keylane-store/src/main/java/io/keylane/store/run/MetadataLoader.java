@@ -1,14 +1,11 @@
 package io.keylane.store.run;
 
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.Extent;
 import io.keylane.store.disk.RangeBatch;
 import io.keylane.store.memory.PagePool;
-import io.keylane.store.memory.PagedBytes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -189,7 +186,8 @@ public final class MetadataLoader {
         try {
             for (int start = 0; start < tables.size(); start += CompactIndex.TABLES_PER_PART) {
                 int end = Math.min(tables.size(), start + CompactIndex.TABLES_PER_PART);
-                boolean isAdded = index.tryAddPart(List.of(slice.run.indexes.readIndexes(tables.subList(start, end))), pool);
+                boolean isAdded =
+                        index.tryAddPart(List.of(slice.run.indexes.readIndexes(tables.subList(start, end))), pool);
                 if (!isAdded) {
                     slice.indexBytes = index.getByteCount() * tables.size() / end;
                     index.freePages();

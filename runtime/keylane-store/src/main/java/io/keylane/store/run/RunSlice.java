@@ -127,7 +127,7 @@ public final class RunSlice {
         CompactIndex residentIndex = index;
         if (residentIndex != null) {
             index = null;
-residentIndex.freePages();
+            residentIndex.freePages();
         }
     }
 }

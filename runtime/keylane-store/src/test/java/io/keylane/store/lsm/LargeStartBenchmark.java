@@ -50,7 +50,8 @@ final class LargeStartBenchmark implements StoreDisk {
 
     private LargeStartBenchmark(Path directory, MemoryBudget budget, int shardCount, long shardGigabytes) {
         long[] runMegabytes = Arrays.copyOf(OPEN_RUN_MEGABYTES, OPEN_RUN_MEGABYTES.length + PARTITION_COUNT);
-        Arrays.fill(runMegabytes, OPEN_RUN_MEGABYTES.length, runMegabytes.length, 1000 * shardGigabytes / PARTITION_COUNT);
+        Arrays.fill(
+                runMegabytes, OPEN_RUN_MEGABYTES.length, runMegabytes.length, 1000 * shardGigabytes / PARTITION_COUNT);
         device = new FileStoreDisk(directory);
         device.setCacheBypassed(true);
         byte[] chunk = new byte[1 << 20];
@@ -87,9 +88,11 @@ final class LargeStartBenchmark implements StoreDisk {
     public static void main(String[] arguments) throws InterruptedException {
         StoreMemory memory = new StoreMemory(680 << 20, Long.parseLong(arguments[1]) << 30);
         int shardCount = Integer.parseInt(arguments[2]);
-StoreDisk disk = new LargeStartBenchmark(
+        StoreDisk disk = new LargeStartBenchmark(
                 Path.of(arguments[0]),
-                new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), 0, StoreSizes.DEFAULT), shardCount, Long.parseLong(arguments[3]));
+                new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), 0, StoreSizes.DEFAULT),
+                shardCount,
+                Long.parseLong(arguments[3]));
         MeterRegistry meters = new SimpleMeterRegistry();
         ToDoubleFunction<String> gigabytes =
                 name -> meters.get("keylane.store." + name + ".bytes").gauge().value() / 1e9;

@@ -1,30 +1,32 @@
 package io.keylane.store.lsm;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import io.keylane.store.StoreSizes;
-import io.keylane.store.StoreMemory;
-import io.keylane.store.StoreFixtures;
-import java.nio.charset.StandardCharsets;
-import java.util.SplittableRandom;
-import io.keylane.store.testing.SimulatedStoreDisk;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.keylane.store.ShardSnapshot;
-import io.keylane.store.ShardImport;
-import io.keylane.store.ScanRange;
-import io.keylane.protocol.message.RunMessage.RunSummary;
-import java.util.regex.Pattern;
-import io.keylane.store.testing.MemoryStateStore;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import io.keylane.api.serialization.ByteWriter;
-import org.junit.jupiter.api.BeforeEach;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.scanShard;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.store.ScanRange;
+import io.keylane.store.ShardImport;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.StoreMemory;
+import io.keylane.store.StoreSizes;
+import io.keylane.store.testing.MemoryStateStore;
+import io.keylane.store.testing.SimulatedStoreDisk;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** A shard under steady expiry, in which each epoch adds keys, overwrites one and deletes one. */
 final class TimePartitionTest {
     private static final int TTL_EPOCH_COUNT = 100;
@@ -84,8 +86,13 @@ final class TimePartitionTest {
 
         byte[] fileBytes = new byte[(int) disk.getDataBytes()];
         disk.readData(0, fileBytes, 0, fileBytes.length);
-        assertThat(Pattern.compile("<\\d+>").matcher(new String(fileBytes, StandardCharsets.ISO_8859_1)).results().map(MatchResult::group))
-                .containsExactlyInAnyOrderElementsOf(scanShard(model, 0).keySet().stream().map(key -> key.substring(key.indexOf('<'))).toList());
+        assertThat(Pattern.compile("<\\d+>")
+                        .matcher(new String(fileBytes, StandardCharsets.ISO_8859_1))
+                        .results()
+                        .map(MatchResult::group))
+                .containsExactlyInAnyOrderElementsOf(scanShard(model, 0).keySet().stream()
+                        .map(key -> key.substring(key.indexOf('<')))
+                        .toList());
     }
 
     @Test
@@ -113,7 +120,13 @@ final class TimePartitionTest {
     }
 
     private static LsmStateStore openStore(SimulatedStoreDisk storeDisk, long hashSeed, ManualRuntime storeRuntime) {
-        return LsmStateStore.open(storeDisk, new StoreMemory(512 << 20, 1 << 20), hashSeed, StoreSizes.DEFAULT, storeRuntime, new SimpleMeterRegistry());
+        return LsmStateStore.open(
+                storeDisk,
+                new StoreMemory(512 << 20, 1 << 20),
+                hashSeed,
+                StoreSizes.DEFAULT,
+                storeRuntime,
+                new SimpleMeterRegistry());
     }
 
     /** Prefix compression leaves the second occurrence of {@code number} intact. */
@@ -126,7 +139,10 @@ final class TimePartitionTest {
         Segment segment = new Segment();
         int firstNumber = (TTL_EPOCH_COUNT + epoch) * KEYS_PER_EPOCH;
         segment.delete(formatKey(firstNumber - random.nextInt(1, TTL_EPOCH_COUNT * KEYS_PER_EPOCH)));
-        segment.put(formatKey(firstNumber - random.nextInt(1, TTL_EPOCH_COUNT * KEYS_PER_EPOCH)), VALUE + epoch, (long) epoch + TTL_EPOCH_COUNT);
+        segment.put(
+                formatKey(firstNumber - random.nextInt(1, TTL_EPOCH_COUNT * KEYS_PER_EPOCH)),
+                VALUE + epoch,
+                (long) epoch + TTL_EPOCH_COUNT);
         for (int number = firstNumber; number < firstNumber + KEYS_PER_EPOCH; number++) {
             segment.put(formatKey(number), VALUE, (long) epoch + TTL_EPOCH_COUNT);
         }

@@ -1,13 +1,11 @@
 package io.keylane.store.run;
 
-import java.util.List;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.memory.PagePool;
-import io.keylane.store.memory.PagedBytes;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -43,7 +41,8 @@ class CompactIndexTest {
             SparseIndex.Builder singleBlock = new SparseIndex.Builder();
             singleBlock.addPart(new byte[0], 0, 0, 0);
             byte[] other = singleBlock.buildIndex(1);
-            assertThat(compact.tryAddPart(Collections.nCopies(CompactIndex.TABLES_PER_PART, other), pool)).isTrue();
+            assertThat(compact.tryAddPart(Collections.nCopies(CompactIndex.TABLES_PER_PART, other), pool))
+                    .isTrue();
             assertThat(compact.tryAddPart(List.of(sparse, other, sparse), pool)).isTrue();
 
             for (int query = 0; query < 500; query++) {
@@ -51,7 +50,8 @@ class CompactIndexTest {
                 int block = SparseIndex.findPart(sparse, key, 0, key.length);
                 long expectedRange = ((long) SparseIndex.getPartOffset(sparse, block) << 32)
                         | SparseIndex.getPartOffset(sparse, block + 1);
-                assertThat(compact.findBlock(CompactIndex.TABLES_PER_PART + 2, dataBytes, key, 0, key.length, new BlockReader()))
+                assertThat(compact.findBlock(
+                                CompactIndex.TABLES_PER_PART + 2, dataBytes, key, 0, key.length, new BlockReader()))
                         .isEqualTo(expectedRange);
             }
         }
