@@ -16,6 +16,8 @@
     <module>runtime/keylane-node</module>
     <module>runtime/keylane-store</module>
     <module>runtime/keylane-storage</module>
+    <module>tests/keylane-s3-server</module>
+    <module>runtime/keylane-s3</module>
     <module>runtime/keylane-coordinator</module>
     <module>runtime/keylane-worker</module>
     <module>libraries/keylane-kafka</module>
@@ -51,6 +53,7 @@
     <ratis.version>3.3.0</ratis.version>
     <!-- The version that ratis.version depends on. -->
     <ratis-thirdparty.version>1.1.0</ratis-thirdparty.version>
+    <aws-sdk.version>2.61.4</aws-sdk.version>
     <jmh.version>1.37</jmh.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-.*sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone.options>
     <keylane.simulation-jar-phase>none</keylane.simulation-jar-phase>
@@ -92,6 +95,17 @@
         <groupId>io.keylane</groupId>
         <artifactId>keylane-storage</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-s3</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-s3-server</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.keylane</groupId>
@@ -387,6 +401,9 @@
           <version>3.5.3</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <environmentVariables>
+              <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            </environmentVariables>
             <systemPropertyVariables>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
             </systemPropertyVariables>

@@ -37,6 +37,10 @@
     </dependency>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-s3-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-gateway-client</artifactId>
       <scope>test</scope>
     </dependency>
@@ -82,6 +86,9 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <forkCount>${keylane.parallelism}</forkCount>
+          <environmentVariables>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+          </environmentVariables>
           <systemPropertyVariables>
             <keylane.home>${project.basedir}/../../tools/keylane-distribution/target/keylane</keylane.home>
             <keylane.root>${project.basedir}/../..</keylane.root>

@@ -38,6 +38,10 @@
     </dependency>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-s3</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-example-nexmark</artifactId>
       <version>${project.version}</version>
     </dependency>

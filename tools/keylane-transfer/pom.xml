@@ -32,6 +32,15 @@
     </dependency>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-s3</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-s3-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-protocol</artifactId>
       <classifier>simulation</classifier>
       <scope>test</scope>

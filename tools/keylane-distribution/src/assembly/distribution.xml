@@ -38,7 +38,20 @@
         <exclude>io.keylane:keylane-example-*</exclude>
         <exclude>io.keylane:fraud-checker</exclude>
         <exclude>io.keylane:keylane-chaos</exclude>
+        <exclude>io.keylane:keylane-s3</exclude>
+        <exclude>software.amazon.*:*</exclude>
+        <exclude>org.apache.httpcomponents.*:*</exclude>
+        <exclude>org.reactivestreams:*</exclude>
       </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>s3</outputDirectory>
+      <includes>
+        <include>io.keylane:keylane-s3</include>
+        <include>software.amazon.*:*</include>
+        <include>org.apache.httpcomponents.*:*</include>
+        <include>org.reactivestreams:*</include>
+      </includes>
     </dependencySet>
     <dependencySet>
       <outputDirectory>jobs</outputDirectory>

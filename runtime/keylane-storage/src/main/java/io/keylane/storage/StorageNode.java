@@ -24,6 +24,7 @@ import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.ReportSender;
+import io.keylane.storage.object.ObjectStoreAccess;
 import io.keylane.storage.read.Refusals;
 import io.keylane.storage.replica.JobRecovery;
 import io.keylane.storage.replica.JobReplica;
@@ -90,6 +91,7 @@ public final class StorageNode implements MessageHandler {
 
     private int corruptionCount;
     private boolean isStopped;
+    private ObjectStoreAccess objectStore = ObjectStoreAccess.NONE;
     private Consumer<String> refusalHandler = LOGGER::error;
 
     public StorageNode(
@@ -145,6 +147,11 @@ public final class StorageNode implements MessageHandler {
     /** Declares that a release before 0.3.0 has created the directory. Must precede {@link #start}. */
     public void markDataFromEarlierRelease() {
         isDirectoryFromEarlierRelease = true;
+    }
+
+    /** Must precede {@link #start}. */
+    public void setObjectStore(ObjectStoreAccess newObjectStore) {
+        objectStore = newObjectStore;
     }
 
     /** Returns a future that completes, on another loop, when the store is closed. */
@@ -254,6 +261,7 @@ public final class StorageNode implements MessageHandler {
         metrics.stagedMemoryBytes.set(0);
         StorageContext newContext = new StorageContext(environment, settings, metrics, disk, this::handleStoreFailure);
         context = newContext;
+        newContext.setObjectStore(objectStore);
         if (!storeFailure.isEmpty()) {
             newContext.recordEarlierStoreFailure();
         }

@@ -10,6 +10,8 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.storage.latency.LatencyEnvironment;
 import io.keylane.storage.latency.LatencyProfile;
+import io.keylane.storage.object.ObjectStoreAccess;
+import io.keylane.storage.object.ObjectStoreSettings;
 import io.keylane.storage.runtime.FileDisk;
 import io.keylane.storage.runtime.StorageSettings;
 import java.io.IOException;
@@ -113,7 +115,10 @@ public final class StorageRole implements NodeRole {
                 REPAIR_RATE,
                 SCRUB_RATE,
                 SCRUB_INTERVAL,
-                COPY_RUNS);
+                COPY_RUNS,
+                ObjectStoreSettings.ENDPOINT,
+                ObjectStoreSettings.REGION,
+                ObjectStoreSettings.CREDENTIALS_FILE);
     }
 
     @Override
@@ -172,6 +177,7 @@ public final class StorageRole implements NodeRole {
                                 .getLeastSignificantBits(),
                         context.getMeterRegistry()),
                 context.getMeterRegistry());
+        node.setObjectStore(ObjectStoreAccess.fromConfiguration(context.getConfiguration()));
         node.setRefusalHandler(context::exitWithError);
         if (context.isDataFromEarlierRelease()) {
             node.markDataFromEarlierRelease();

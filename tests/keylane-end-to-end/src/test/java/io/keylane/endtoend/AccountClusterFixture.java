@@ -3,7 +3,9 @@ package io.keylane.endtoend;
 import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +14,9 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class AccountClusterFixture {
     Path directory;
     LocalCluster cluster;
+
+    /** The commands and their nodes get these variables. */
+    final Map<String, String> environment = new HashMap<>();
 
     @BeforeEach
     void prepareCluster(@TempDir Path testDirectory) {
@@ -62,7 +67,10 @@ abstract class AccountClusterFixture {
                 .directory(directory.getParent().toFile()));
     }
 
-    private ProcessBuilder prepareCommand(String command, Object... arguments) {
-        return Keylane.prepareCommand(List.of(command.split(" ", -1)), "--dir", directory, List.of(arguments));
+    ProcessBuilder prepareCommand(String command, Object... arguments) {
+        ProcessBuilder builder =
+                Keylane.prepareCommand(List.of(command.split(" ", -1)), "--dir", directory, List.of(arguments));
+        builder.environment().putAll(environment);
+        return builder;
     }
 }

@@ -28,6 +28,7 @@ class ArchitectureTest {
         "node, node protocol api",
         "store, store protocol api",
         "storage, storage store node protocol api",
+        "s3, s3 storage node",
         "coordinator, coordinator node protocol api",
         "worker, worker engine stateclient node protocol api",
         "kafka, kafka api",

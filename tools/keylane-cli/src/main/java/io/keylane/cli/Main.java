@@ -18,6 +18,8 @@ import io.keylane.cli.command.StateCommand;
 import io.keylane.cli.command.StatusCommand;
 import io.keylane.engine.keyed.ArgumentMask;
 import io.keylane.node.StartupException;
+import io.keylane.storage.object.ObjectStoreException;
+import io.keylane.transfer.savepoint.SavepointAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -26,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -82,7 +85,8 @@ public final class Main {
         CommandLine root = new CommandLine(new Main());
         ServiceLoader.load(Subcommand.class).forEach(root::addSubcommand);
         return root.setUsageHelpWidth(110)
-                .registerConverter(Path.class, Main::convertPath)
+                .registerConverter(Path.class, text -> convertArgument(text, LocalPaths::parsePath))
+                .registerConverter(SavepointAddress.class, text -> convertArgument(text, SavepointAddress::new))
                 // A key or a job argument may start with @.
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception, List.of(arguments)))
@@ -90,9 +94,9 @@ public final class Main {
                         (exception, commandLine, result) -> reportFailure(exception, commandLine));
     }
 
-    private static Path convertPath(String text) {
+    private static <T> T convertArgument(String text, Function<String, T> parser) {
         try {
-            return LocalPaths.parsePath(text);
+            return parser.apply(text);
         } catch (IllegalArgumentException exception) {
             throw new CommandLine.TypeConversionException(exception.getMessage());
         }
@@ -128,7 +132,9 @@ public final class Main {
 
     private static int reportFailure(Exception exception, CommandLine commandLine) {
         PrintWriter errors = commandLine.getErr();
-        if (exception instanceof StartupException || exception instanceof ClusterUnavailableException) {
+        if (exception instanceof StartupException
+                || exception instanceof ObjectStoreException
+                || exception instanceof ClusterUnavailableException) {
             errors.println("keylane: " + exception.getMessage());
         } else if (exception instanceof UncheckedIOException unchecked) {
             errors.println("keylane: " + unchecked.getCause());

@@ -11,16 +11,23 @@ import picocli.CommandLine;
 
 class UsageErrorTest {
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "savepoint create --dir missing s3://bucket/x",
-                "savepoint create --dir missing --base=s3://bucket/x new",
-                "savepoint verify s3://bucket/x",
-                "state import --dir missing s3://bucket/x",
-                "status --config s3://bucket/x"
-            })
+    @ValueSource(strings = {"state import --dir missing s3://bucket/x", "status --config s3://bucket/x"})
     void refusesUriAsPath(String command) {
         assertThat(readUsageError(command)).contains("unsupported scheme s3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "savepoint create --dir missing %s",
+                "savepoint create --dir missing --base=%s new",
+                "savepoint verify %s"
+            })
+    void refusesSavepointWithOtherSchemeOrCredentials(String command) {
+        assertThat(readUsageError(command.formatted("gs://bucket/x"))).contains("unsupported scheme gs");
+        assertThat(readUsageError(command.formatted("s3://user:s3cret@bucket/x")))
+                .contains("expected s3://BUCKET/PREFIX")
+                .doesNotContain("s3cret");
     }
 
     @ParameterizedTest

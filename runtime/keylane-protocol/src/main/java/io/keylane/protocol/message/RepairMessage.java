@@ -214,6 +214,72 @@ public sealed interface RepairMessage extends Message {
     /** A tool that restores a savepoint answers snapshot and run requests for {@code shards}, as a peer would. It repeats this. */
     record RestoreOffer(int jobId, long requestId, JobProgress progress, int[] shards) implements RepairMessage {}
 
-    /** Answers an offer with all shards that the node holds at the job's highest commit. */
-    record RestoreStatus(int jobId, long requestId, JobProgress progress, int[] shards) implements RepairMessage {}
+    /**
+     * Answers an offer with all shards that the node holds at the job's highest commit.
+     *
+     * @param copiedBytes what the node's process has copied so far, from any source
+     */
+    record RestoreStatus(int jobId, long requestId, JobProgress progress, int[] shards, long copiedBytes)
+            implements RepairMessage {}
+
+    /** The object that has the run of {@code query}. */
+    record RunObject(RunQuery query, String key, long byteCount) {}
+
+    /**
+     * A tool answers the first queries of a run request with objects, which the node reads itself.
+     *
+     * @param dataKey empty without encryption
+     */
+    record RunRedirect(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            RunMessage.Purpose purpose,
+            String bucket,
+            List<RunObject> objects,
+            byte[] dataKey)
+            implements RepairMessage {}
+
+    /** The node cannot read an object of a {@link RunRedirect}. */
+    record RestoreFailure(int jobId, long requestId, JobProgress progress, String reason) implements RepairMessage {}
+
+    /**
+     * A tool asks a node to write a run of a pinned checkpoint to an object. It repeats this while the upload is running.
+     *
+     * @param dataKey empty without encryption
+     */
+    record RunUploadRequest(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            CheckpointId pin,
+            int shard,
+            long runId,
+            String bucket,
+            String key,
+            byte[] dataKey)
+            implements RepairMessage {}
+
+    enum UploadState {
+        RUNNING,
+        COMPLETE,
+        /** The node has no intact run at the pin. */
+        UNAVAILABLE,
+        /** A request to the object storage has failed. */
+        FAILED
+    }
+
+    /**
+     * @param readBytes what the upload has read from the store so far
+     * @param objectBytes the size of the complete object
+     */
+    record RunUploadResponse(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            UploadState state,
+            long readBytes,
+            long objectBytes,
+            String failure)
+            implements RepairMessage {}
 }

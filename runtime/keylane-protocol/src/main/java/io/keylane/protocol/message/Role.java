@@ -70,6 +70,8 @@ public enum Role {
                     EditMessage.class,
                     RepairMessage.PinnedRunRequest.class,
                     RepairMessage.PinnedDigestRequest.class,
+                    RepairMessage.RunUploadRequest.class,
+                    RepairMessage.RunRedirect.class,
                     RepairMessage.RestoreOffer.class),
             new Rule(Set.of(STORAGE, ADMIN), RepairMessage.class, RunMessage.class),
             new Rule(Set.of(WORKER, ADMIN), StorageMessage.class),

@@ -19,6 +19,7 @@ import io.keylane.store.StoreException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,17 +42,17 @@ final class BackupServer {
         this.digestThrottle = digestThrottle;
     }
 
-    void handleRequest(String tool, PinnedRunRequest request) {
+    void readRuns(PinnedRunRequest request, Consumer<PinnedRunResponse> responseHandler) {
         ShardSnapshot snapshot = findSnapshot(request.pin(), request.shard());
         if (snapshot == null) {
-            context.sendMessage(tool, createRefusal(request));
+            responseHandler.accept(createRefusal(request));
             return;
         }
         context.computeResult(context.getCopyLoop(), () -> readSnapshot(snapshot, request), response -> {
             long delayNanos = throttle.getDelayNanos(context.getNanos());
             RunPage page = response.page();
             throttle.recordUsage(page == null ? 0 : page.countBytes(), context.getNanos());
-            context.schedule(delayNanos, () -> context.sendMessage(tool, response));
+            context.schedule(delayNanos, () -> responseHandler.accept(response));
         });
     }
 

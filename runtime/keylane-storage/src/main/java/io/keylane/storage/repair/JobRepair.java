@@ -9,6 +9,8 @@ import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.RestoreOffer;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
+import io.keylane.protocol.message.RepairMessage.RunRedirect;
+import io.keylane.protocol.message.RepairMessage.RunUploadRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentResponse;
 import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
@@ -25,6 +27,8 @@ import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.SegmentStager;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.savepoint.RunFetcher;
+import io.keylane.storage.savepoint.RunUploads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,6 +52,8 @@ public final class JobRepair {
     private final SnapshotClient snapshotClient;
     private final SnapshotServer snapshotServer;
     private final BackupServer backupServer;
+    private final RunUploads uploads;
+    private final RunFetcher fetcher;
 
     /** Whether the last round of repairs found nothing to do. */
     private boolean isIdle;
@@ -69,6 +75,8 @@ public final class JobRepair {
         this.snapshotClient = new SnapshotClient(context, job, control, peers, logClient, throttles.incoming, repairs);
         this.snapshotServer = new SnapshotServer(context, job, throttles.outgoing);
         this.backupServer = new BackupServer(context, job, throttles.backups, throttles.backupDigests);
+        this.uploads = new RunUploads(context, backupServer::readRuns);
+        this.fetcher = new RunFetcher(context, snapshotClient::handleRuns);
     }
 
     public void handleMessage(String peer, RepairMessage message) {
@@ -88,7 +96,11 @@ public final class JobRepair {
         } else if (message instanceof SnapshotRenewal renewal) {
             snapshotServer.handleRenewal(peer, renewal);
         } else if (message instanceof PinnedRunRequest request) {
-            backupServer.handleRequest(peer, request);
+            backupServer.readRuns(request, response -> context.sendMessage(peer, response));
+        } else if (message instanceof RunUploadRequest request) {
+            uploads.handleRequest(peer, request);
+        } else if (message instanceof RunRedirect redirect) {
+            fetcher.handleRedirect(peer, redirect);
         } else if (message instanceof PinnedDigestRequest request) {
             backupServer.handleDigestRequest(peer, request);
         } else if (message instanceof RestoreOffer offer) {
@@ -108,7 +120,8 @@ public final class JobRepair {
                 .mapToInt(ShardReplica::getIndex)
                 .toArray();
         context.sendMessage(
-                tool, new RestoreStatus(job.getJobId(), offer.requestId(), JobProgress.NONE, restoredShards));
+                tool, new RestoreStatus(job.getJobId(), offer.requestId(), JobProgress.NONE, restoredShards, (long)
+                        context.getMetrics().repairedBytes.count()));
     }
 
     /** Ignores a message of another job. */
@@ -171,5 +184,7 @@ public final class JobRepair {
     /** Called periodically, also for a deleted job. */
     public void closeExpiredSnapshots() {
         snapshotServer.closeExpiredSessions();
+        uploads.releaseIdleUploads();
+        fetcher.releaseIdleDownloads();
     }
 }

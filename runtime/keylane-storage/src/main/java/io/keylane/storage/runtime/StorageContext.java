@@ -3,6 +3,7 @@ package io.keylane.storage.runtime;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.storage.object.ObjectStoreAccess;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreException;
@@ -47,6 +48,7 @@ public final class StorageContext {
     private volatile @Nullable StoreProvider storeProvider;
     private volatile boolean isClosed;
     private boolean followsStoreFailure;
+    private ObjectStoreAccess objectStore = ObjectStoreAccess.NONE;
 
     /** {@code failureHandler} runs on the main loop when a task fails with a store or I/O error. */
     public StorageContext(
@@ -87,6 +89,14 @@ public final class StorageContext {
     /** Returns whether a failure of the store, such as a flush that did not fit, has ended the previous opening. */
     public boolean followsStoreFailure() {
         return followsStoreFailure;
+    }
+
+    public void setObjectStore(ObjectStoreAccess newObjectStore) {
+        objectStore = newObjectStore;
+    }
+
+    public ObjectStoreAccess getObjectStore() {
+        return objectStore;
     }
 
     public Disk getDisk() {

@@ -8,6 +8,7 @@ import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
+import io.keylane.transfer.savepoint.SavepointAddress;
 import io.keylane.transfer.state.ImportOptions;
 import io.keylane.worker.WorkerConfiguration;
 import java.nio.file.Path;
@@ -50,7 +51,10 @@ final class ClusterStartCommand implements Runnable {
 
     @Option(names = "--restore", paramLabel = "SAVEPOINT", description = "Creates the job from a savepoint.")
     @Nullable
-    Path savepoint;
+    SavepointAddress savepoint;
+
+    @Mixin
+    SavepointAccessOption accessOption;
 
     @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
     boolean repeatsOutput;
@@ -103,7 +107,7 @@ final class ClusterStartCommand implements Runnable {
     }
 
     private void startWithState(LocalCluster cluster, ClusterSpec spec) {
-        Path restored = savepoint;
+        SavepointAddress restored = savepoint;
         if (restored != null && !importPaths.isEmpty()) {
             throw new StartupException("--restore and --import exclude each other");
         }
@@ -113,7 +117,8 @@ final class ClusterStartCommand implements Runnable {
             WorkerConfiguration.confirmRemovals(cluster.loadConfiguration(), graph);
             var loads = new StateLoads(cluster.createClient(name), name, graph, false, repeatsOutput);
             if (restored != null) {
-                loads.restoreSavepoint(restored, null);
+                loads.restoreSavepoint(
+                        restored.openStorage(accessOption.createAccess(cluster.loadConfiguration())), null);
             } else {
                 loads.importFiles(importPaths, importOptions.toOptions());
             }

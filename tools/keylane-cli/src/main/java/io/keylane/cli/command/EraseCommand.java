@@ -6,6 +6,8 @@ import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import io.keylane.transfer.edit.KeyArgument;
 import io.keylane.transfer.edit.StateEraser;
+import io.keylane.transfer.savepoint.SavepointAccess;
+import io.keylane.transfer.savepoint.SavepointAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,9 @@ final class EraseCommand implements Callable<Integer> {
     @Mixin
     ClassPathOption classPath;
 
+    @Mixin
+    SavepointAccessOption accessOption;
+
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
@@ -46,7 +51,7 @@ final class EraseCommand implements Callable<Integer> {
             names = "--savepoint",
             paramLabel = "SAVEPOINT",
             description = "One that savepoint list omits, such as a copy; repeatable.")
-    List<Path> savepoints = new ArrayList<>();
+    List<SavepointAddress> savepoints = new ArrayList<>();
 
     @Option(
             names = "--storage-nodes",
@@ -71,6 +76,7 @@ final class EraseCommand implements Callable<Integer> {
         if (keys.isEmpty()) {
             throw new StartupException("Expected at least one key, as KEY or in --keys-file");
         }
+        SavepointAccess savepointAccess = accessOption.createAccess(target.loadConfiguration());
         JobGraph graph = target.loadJob(classPath.classPaths);
         List<String> nodeNames = new ArrayList<>(storageNodeNames);
         LocalCluster cluster = target.findLocalCluster();
@@ -84,6 +90,7 @@ final class EraseCommand implements Callable<Integer> {
                     target.getJobName(),
                     graph,
                     Duration.ofSeconds(timeoutSeconds),
+                    savepointAccess,
                     location -> LocalCluster.mayBeFromOtherPath(client.getAccess(), location));
             if (!nodeNames.isEmpty()) {
                 eraser.recordStorageNodes(nodeNames);

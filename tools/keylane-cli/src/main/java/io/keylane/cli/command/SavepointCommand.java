@@ -5,7 +5,10 @@ import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
 import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.Savepoint;
+import io.keylane.transfer.savepoint.SavepointAccess;
+import io.keylane.transfer.savepoint.SavepointAddress;
 import io.keylane.transfer.savepoint.SavepointManifest;
+import io.keylane.transfer.savepoint.SavepointStorage;
 import io.keylane.transfer.savepoint.SavepointWriter;
 import io.keylane.transfer.savepoint.TransferAssistant;
 import java.io.IOException;
@@ -21,44 +24,56 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "savepoint", aliases = "backup", description = "Copies a job's state to a directory, and restores it.")
+@Command(
+        name = "savepoint",
+        aliases = "backup",
+        description = "Copies a job's state to a directory or to object storage, and restores it.")
 public final class SavepointCommand {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
     private static final String WORK_DIRECTORY_DESCRIPTION =
             "A directory on a shared file system, through which 'savepoint assist' on other machines takes part.";
 
-    @Command(name = "create", description = "Copies one checkpoint to a directory, while the job continues.")
+    @Command(
+            name = "create",
+            description = "Copies one checkpoint to a directory or to s3://BUCKET/PREFIX, while the job continues.")
     void createSavepoint(
             @Mixin ClusterTarget target,
+            @Mixin SavepointAccessOption accessOption,
             @Option(names = "--stop", description = "Stops the job first, so that a restore repeats no output.")
                     boolean stopsJob,
             @Option(
                             names = "--base",
                             paramLabel = "SAVEPOINT",
-                            description = "An earlier savepoint, whose unchanged files are linked instead of copied.")
+                            description = "An earlier savepoint, whose unchanged runs are shared instead of copied.")
                     @Nullable
-                    Path baseDirectory,
+                    SavepointAddress base,
             @Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION)
                     @Nullable
                     Path workDirectory,
             @Parameters(
                             paramLabel = "SAVEPOINT",
-                            description = "A new or empty directory, or that of an interrupted savepoint.")
-                    Path directory)
+                            description = "A new or empty directory or prefix, or that of an interrupted savepoint.")
+                    SavepointAddress address)
             throws IOException {
+        SavepointAccess access = accessOption.createAccess(target.loadConfiguration());
         target.runOperation(client -> {
-            var writer = new SavepointWriter(client, directory, baseDirectory, workDirectory);
+            var writer = new SavepointWriter(
+                    client, address.openStorage(access), base == null ? null : base.openStorage(access), workDirectory);
             if (stopsJob) {
                 client.stopJob(STOP_TIMEOUT);
             }
             printSavepoint("Saved", writer.writeSavepoint());
-            System.out.printf("Copied %d bytes from the storage nodes.%n", writer.getDownloadedBytes());
+            System.out.printf("Copied %d bytes from the storage nodes.%n", writer.getCopiedBytes());
         });
     }
 
     @Command(name = "verify", description = "Reads a savepoint and checks all its checksums.")
-    void verifySavepoint(@Parameters(paramLabel = "SAVEPOINT") Path directory) throws IOException {
-        try (var source = Savepoint.open(directory)) {
+    void verifySavepoint(
+            @Mixin OptionalClusterTarget target,
+            @Mixin SavepointAccessOption accessOption,
+            @Parameters(paramLabel = "SAVEPOINT") SavepointAddress address)
+            throws IOException {
+        try (var source = Savepoint.open(address.openStorage(accessOption.createAccess(target.loadConfiguration())))) {
             source.verifyBlocks();
             printSavepoint("Verified", source.getManifest());
         }
@@ -68,17 +83,19 @@ public final class SavepointCommand {
     void restoreSavepoint(
             @Mixin ClusterTarget target,
             @Mixin ClassPathOption classPath,
+            @Mixin SavepointAccessOption accessOption,
             @Option(names = "--replace", description = StateLoads.REPLACE_DESCRIPTION) boolean replacesJob,
             @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
                     boolean repeatsOutput,
             @Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION)
                     @Nullable
                     Path workDirectory,
-            @Parameters(paramLabel = "SAVEPOINT") Path directory)
+            @Parameters(paramLabel = "SAVEPOINT") SavepointAddress address)
             throws IOException {
+        SavepointStorage storage = address.openStorage(accessOption.createAccess(target.loadConfiguration()));
         JobGraph graph = target.loadJob(classPath.classPaths);
         target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
-                .restoreSavepoint(directory, workDirectory));
+                .restoreSavepoint(storage, workDirectory));
     }
 
     @Command(
@@ -86,10 +103,13 @@ public final class SavepointCommand {
             description = "Copies some shards of a savepoint or restore that runs on another machine.")
     void assistTransfer(
             @Mixin ClusterTarget target,
+            @Mixin SavepointAccessOption accessOption,
             @Parameters(paramLabel = "WORK_DIRECTORY", description = "The --work-directory of that command.")
                     Path workDirectory)
             throws IOException {
-        long byteCount = new TransferAssistant(target.createClient().getAccess()).assistTransfer(workDirectory);
+        long byteCount = new TransferAssistant(
+                        target.createClient().getAccess(), accessOption.createAccess(target.loadConfiguration()))
+                .assistTransfer(workDirectory);
         System.out.printf("Copied %d bytes.%n", byteCount);
     }
 
@@ -97,6 +117,7 @@ public final class SavepointCommand {
             name = "list",
             description = "Lists the savepoints that the cluster has written or restored. An erasure covers them.")
     void listSavepoints(@Mixin ClusterTarget target) throws IOException {
+        SavepointAccess access = SavepointAccessOption.createAccessWithoutKeys(target.loadConfiguration());
         target.runOperation(client -> {
             for (SavepointLocation location :
                     client.listSavepoints(client.getStatus().job())) {
@@ -104,12 +125,24 @@ public final class SavepointCommand {
                     System.out.println("The list may lack savepoints from before the coordinators lost their log.");
                     continue;
                 }
-                String failure = RegisteredSavepoints.findAccessFailure(location);
+                String failure = RegisteredSavepoints.findAccessFailure(location, access);
                 System.out.printf(
                         "%s on %s, checkpoint %s%s%n",
                         location.path(), location.host(), location.checkpoint(), failure == null ? "" : ": " + failure);
             }
         });
+    }
+
+    @Command(
+            name = "delete",
+            description = "Deletes a savepoint and the runs that no other one needs, and removes it from the list.")
+    void deleteSavepoint(@Mixin ClusterTarget target, @Parameters(paramLabel = "SAVEPOINT") SavepointAddress address)
+            throws IOException {
+        SavepointStorage storage =
+                address.openStorage(SavepointAccessOption.createAccessWithoutKeys(target.loadConfiguration()));
+        target.runOperation(
+                client -> new RegisteredSavepoints(client, client.getStatus().job()).deleteSavepoint(storage));
+        System.out.printf("Deleted %s.%n", storage);
     }
 
     @Command(name = "forget", description = "Removes deleted savepoints from the list. It deletes no file.")
@@ -121,26 +154,27 @@ public final class SavepointCommand {
                             names = "--unlisted",
                             description = "Those that the list has lacked since the coordinators lost their log.")
                     boolean includesUnlisted,
-            @Parameters(paramLabel = "SAVEPOINT") @Nullable List<Path> directories)
+            @Parameters(paramLabel = "SAVEPOINT") @Nullable List<SavepointAddress> addresses)
             throws IOException {
-        if (directories == null && !includesMissing && !includesUnlisted) {
+        if (addresses == null && !includesMissing && !includesUnlisted) {
             throw new StartupException("Expected a SAVEPOINT, --missing or --unlisted");
         }
+        SavepointAccess access = SavepointAccessOption.createAccessWithoutKeys(target.loadConfiguration());
         target.runOperation(client -> {
             var savepoints = new RegisteredSavepoints(client, client.getStatus().job());
             Set<SavepointLocation> locations = new LinkedHashSet<>();
-            for (Path directory : directories == null ? List.<Path>of() : directories) {
-                List<SavepointLocation> matches = savepoints.findLocations(directory);
+            for (SavepointAddress address : addresses == null ? List.<SavepointAddress>of() : addresses) {
+                List<SavepointLocation> matches = savepoints.findLocations(address.openStorage(access));
                 if (matches.isEmpty()) {
                     throw new StartupException(
-                            "%s is not in the output of 'keylane savepoint list'".formatted(directory));
+                            "%s is not in the output of 'keylane savepoint list'".formatted(address));
                 }
                 locations.addAll(matches);
             }
-            if (includesMissing) {
-                savepoints.listLocations().stream()
-                        .filter(RegisteredSavepoints::isMissing)
-                        .forEach(locations::add);
+            for (SavepointLocation location : savepoints.listLocations()) {
+                if (includesMissing && RegisteredSavepoints.isMissing(location, access)) {
+                    locations.add(location);
+                }
             }
             for (SavepointLocation location : locations) {
                 client.registerSavepoint(location, false);

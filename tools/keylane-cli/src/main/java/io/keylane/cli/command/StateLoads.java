@@ -8,6 +8,7 @@ import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.StateImporter;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointRestorer;
+import io.keylane.transfer.savepoint.SavepointStorage;
 import io.keylane.transfer.state.ImportOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,9 +31,9 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
         }
     }
 
-    void restoreSavepoint(Path directory, @Nullable Path workDirectory) throws IOException {
+    void restoreSavepoint(SavepointStorage storage, @Nullable Path workDirectory) throws IOException {
         SavepointManifest manifest = SavepointRestorer.restoreSavepoint(
-                client, jobName, graph, directory, workDirectory, replacesJob, repeatsOutput);
+                client, jobName, graph, storage, workDirectory, replacesJob, repeatsOutput);
         System.out.printf(
                 "Restored job %s from checkpoint %s of %s.%n",
                 jobName, manifest.checkpoint(), Instant.ofEpochMilli(manifest.creationEpochMillis()));

@@ -8,17 +8,20 @@ import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.storage.object.ObjectStoreException;
 import io.keylane.transfer.editor.KeyEraser;
 import io.keylane.transfer.savepoint.RegisteredSavepoints;
+import io.keylane.transfer.savepoint.SavepointAccess;
+import io.keylane.transfer.savepoint.SavepointAddress;
 import io.keylane.transfer.savepoint.SavepointEraser;
 import io.keylane.transfer.savepoint.SavepointManifest;
+import io.keylane.transfer.savepoint.SavepointStorage;
 import io.keylane.transfer.session.ToolSession;
 import io.keylane.transfer.state.PinnedScan;
 import io.keylane.transfer.state.StateFormat;
 import io.keylane.transfer.state.ValueJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +45,7 @@ public final class StateEraser {
     private final String jobName;
     private final JobGraph graph;
     private final Duration purgeTimeout;
+    private final SavepointAccess savepointAccess;
     private final Predicate<SavepointLocation> isFromOtherPath;
     private final ProgressReporter progress = new ProgressReporter("Erasing");
 
@@ -51,7 +55,9 @@ public final class StateEraser {
             String jobName,
             JobGraph graph,
             Duration purgeTimeout,
+            SavepointAccess savepointAccess,
             Predicate<SavepointLocation> isFromOtherPath) {
+        this.savepointAccess = savepointAccess;
         this.isFromOtherPath = isFromOtherPath;
         this.client = client;
         this.jobName = jobName;
@@ -68,7 +74,8 @@ public final class StateEraser {
     }
 
     /** Erases the keys from the job, its registered savepoints and {@code savepoints}. Fails afterwards if a key had no entry in any of them. */
-    public void eraseKeys(String operator, List<KeyArgument> arguments, List<Path> savepoints, Consumer<String> output)
+    public void eraseKeys(
+            String operator, List<KeyArgument> arguments, List<SavepointAddress> savepoints, Consumer<String> output)
             throws IOException {
         // A wrong argument must not interrupt the job.
         StateCatalog catalog = PinnedScan.readCatalog(client);
@@ -76,11 +83,12 @@ public final class StateEraser {
                 .get(0)
                 .key();
         List<byte[]> keys = serializeKeys(arguments, keyFormat);
-        Set<Path> namedSavepoints = new LinkedHashSet<>();
-        for (Path savepoint : savepoints) {
+        Set<SavepointAddress> namedSavepoints = new LinkedHashSet<>();
+        for (SavepointAddress savepoint : savepoints) {
+            SavepointStorage storage = savepoint.openStorage(savepointAccess);
             StateFormat.findKeyFormat(
-                    graph, SavepointManifest.readManifest(savepoint).catalog(), operator);
-            namedSavepoints.add(savepoint.toRealPath());
+                    graph, SavepointManifest.readManifest(storage).catalog(), operator);
+            namedSavepoints.add(storage.getCanonicalAddress());
         }
         if (hasUnfinishedImport()) {
             throw new StartupException(
@@ -157,13 +165,13 @@ public final class StateEraser {
     private Set<Integer> eraseFromSavepoints(
             String operator,
             List<KeyArgument> arguments,
-            Set<Path> namedSavepoints,
+            Set<SavepointAddress> namedSavepoints,
             Consumer<String> output,
             List<String> failures)
             throws IOException {
-        Set<Path> directories = new LinkedHashSet<>(namedSavepoints);
+        Set<SavepointAddress> addresses = new LinkedHashSet<>(namedSavepoints);
         Set<String> unreachedSavepoints = new LinkedHashSet<>();
-        Set<Path> sharedSavepoints = new LinkedHashSet<>();
+        Set<SavepointAddress> sharedSavepoints = new LinkedHashSet<>();
         for (SavepointLocation location : client.listSavepoints(jobName)) {
             if (location.equals(SavepointLocation.UNLISTED)) {
                 failures.add(
@@ -173,16 +181,16 @@ public final class StateEraser {
             }
             String failure;
             try {
-                RegisteredSavepoints.waitUntilWritten(location, purgeTimeout);
-                failure = RegisteredSavepoints.findAccessFailure(location);
-            } catch (StartupException timeout) {
-                failure = timeout.getMessage();
+                RegisteredSavepoints.waitUntilWritten(location, savepointAccess, purgeTimeout);
+                failure = RegisteredSavepoints.findAccessFailure(location, savepointAccess);
+            } catch (IOException | StartupException exception) {
+                failure = ObjectStoreException.describeFailure(exception);
             }
             if (failure == null && isFromOtherPath.test(location)) {
-                sharedSavepoints.add(Path.of(location.path()));
+                sharedSavepoints.add(new SavepointAddress(location.path()));
             } else if (failure == null) {
-                directories.add(Path.of(location.path()));
-                if (!RegisteredSavepoints.isRegisteredDirectory(location)) {
+                addresses.add(new SavepointAddress(location.path()));
+                if (!RegisteredSavepoints.isRegisteredStorage(location, savepointAccess)) {
                     failures.add(
                             ("the savepoint %s on %s, since this machine's directory at that path may be a copy. Repeat the command there."
                                             + " If both machines share the directory, run 'keylane savepoint forget', and name it with --savepoint from now on")
@@ -192,22 +200,25 @@ public final class StateEraser {
                 unreachedSavepoints.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
             }
         }
-        sharedSavepoints.removeAll(directories);
+        sharedSavepoints.removeAll(addresses);
         sharedSavepoints.forEach(savepoint -> failures.add(
                 ("the savepoint %s, which is unchanged, since it precedes a copy or move of this cluster's directory,"
                                 + " and may also belong to the original."
                                 + " Name it with --savepoint to rewrite it, or run 'keylane savepoint forget' on this cluster")
                         .formatted(savepoint)));
         Set<Integer> allMatchedIndexes = new HashSet<>();
-        for (Path directory : directories) {
+        for (SavepointAddress address : addresses) {
             try {
                 Set<Integer> matchedIndexes = SavepointEraser.eraseKeys(
-                        directory, graph, operator, format -> serializeKeys(arguments, format), purgeTimeout);
+                        address.openStorage(savepointAccess),
+                        graph,
+                        operator,
+                        format -> serializeKeys(arguments, format),
+                        purgeTimeout);
                 allMatchedIndexes.addAll(matchedIndexes);
-                output.accept("Erased %d keys from %s.".formatted(matchedIndexes.size(), directory));
+                output.accept("Erased %d keys from %s.".formatted(matchedIndexes.size(), address));
             } catch (IOException | StartupException exception) {
-                unreachedSavepoints.add("%s (%s)"
-                        .formatted(directory, exception instanceof IOException ? exception : exception.getMessage()));
+                unreachedSavepoints.add("%s (%s)".formatted(address, ObjectStoreException.describeFailure(exception)));
             }
         }
         if (!unreachedSavepoints.isEmpty()) {

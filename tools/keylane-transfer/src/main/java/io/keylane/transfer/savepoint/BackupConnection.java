@@ -2,23 +2,18 @@ package io.keylane.transfer.savepoint;
 
 import io.keylane.admin.ClusterAccess;
 import io.keylane.node.ClientEnvironment;
+import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage;
-import io.keylane.protocol.message.RepairMessage.JobProgress;
-import io.keylane.protocol.message.RepairMessage.PinnedDigestRequest;
-import io.keylane.protocol.message.RepairMessage.PinnedDigestResponse;
-import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
-import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
-import io.keylane.protocol.message.RunMessage.DigestScope;
-import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.runtime.MessageHandler;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** Sends requests for one pinned checkpoint to the storage nodes, and waits for the responses. Thread-safe. */
 final class BackupConnection implements MessageHandler, AutoCloseable {
@@ -26,46 +21,36 @@ final class BackupConnection implements MessageHandler, AutoCloseable {
 
     private record OpenRequest(String nodeName, CompletableFuture<Optional<RepairMessage>> response) {}
 
-    private final TransferPlan plan;
+    private final Set<String> unreachableNodes;
+    private final long startNanos = System.nanoTime();
     private final ClientEnvironment environment;
     private final AtomicLong nextRequestId = new AtomicLong();
     private final Map<Long, OpenRequest> openRequests = new ConcurrentHashMap<>();
 
-    BackupConnection(ClusterAccess access, TransferPlan plan) {
-        this.plan = plan;
+    /** A node that fails to answer is added to {@code unreachableNodes}, and gets no further request. */
+    BackupConnection(ClusterAccess access, Placement placement, Set<String> unreachableNodes) {
+        this.unreachableNodes = unreachableNodes;
         environment = ClientEnvironment.open(access.securityDirectory(), access.isTlsEnabled());
-        plan.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
+        placement.nodes().forEach(environment.getTransport()::registerEndpoint);
         environment.getTransport().setHandler(this);
     }
 
-    /** Returns no response if the node is unreachable. */
-    Optional<PinnedRunResponse> sendRequest(String nodeName, int shard, @Nullable RunQuery query) {
-        return exchangeMessages(
-                        nodeName,
-                        new PinnedRunRequest(
-                                plan.jobId(),
-                                nextRequestId.incrementAndGet(),
-                                JobProgress.NONE,
-                                plan.checkpoint(),
-                                shard,
-                                query))
-                .map(PinnedRunResponse.class::cast);
+    long createRequestId() {
+        return nextRequestId.incrementAndGet();
+    }
+
+    Duration getAge() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
     }
 
     /** Returns no response if the node is unreachable. */
-    Optional<PinnedDigestResponse> requestDigest(String nodeName, int shard, byte[] fromKey) {
-        return exchangeMessages(
-                        nodeName,
-                        new PinnedDigestRequest(
-                                plan.jobId(),
-                                nextRequestId.incrementAndGet(),
-                                JobProgress.NONE,
-                                plan.checkpoint(),
-                                shard,
-                                plan.expiryLimit(),
-                                fromKey,
-                                DigestScope.ALL_RUNS))
-                .map(PinnedDigestResponse.class::cast);
+    <T extends RepairMessage> Optional<T> sendRequest(String nodeName, RepairMessage request, Class<T> responseClass) {
+        Optional<RepairMessage> response =
+                unreachableNodes.contains(nodeName) ? Optional.empty() : exchangeMessages(nodeName, request);
+        if (response.isEmpty()) {
+            unreachableNodes.add(nodeName);
+        }
+        return response.map(responseClass::cast);
     }
 
     private Optional<RepairMessage> exchangeMessages(String nodeName, RepairMessage message) {

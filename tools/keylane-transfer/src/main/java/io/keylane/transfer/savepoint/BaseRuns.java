@@ -28,17 +28,17 @@ record BaseRuns(Path baseDirectory) {
 
     /** Returns the closed writer of an unfinished copy for {@code file}, or null if the base lacks the intact run. */
     @Nullable
-    RunFileWriter copyFile(Path file, long runId) throws IOException {
+    RunFileWriter copyFile(Path file, long runId, DataKey key) throws IOException {
         Path baseFile = baseDirectory.resolve(file.getFileName());
         if (!Files.exists(baseFile)) {
             return null;
         }
-        if (!RunFile.isIntact(baseFile, runId)) {
+        if (!RunFile.isIntact(baseFile, runId, key)) {
             System.err.printf(
                     "%s is damaged, so the base cannot be restored. Copying its run from the cluster.%n", baseFile);
             return null;
         }
-        try (RunFileWriter writer = RunFileWriter.createFenced(file, runId, baseFile)) {
+        try (RunFileWriter writer = RunFileWriter.createFenced(file, runId, key, baseFile)) {
             return writer.isComplete() ? writer : null;
         }
     }

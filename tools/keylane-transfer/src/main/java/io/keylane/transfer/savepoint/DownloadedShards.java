@@ -16,7 +16,8 @@ record DownloadedShards(int storeFormatVersion, Map<Integer, List<SavedRun>> run
     }
 
     /** Requires all shards. */
-    SavepointRuns toSavepointRuns() {
-        return new SavepointRuns(storeFormatVersion, List.copyOf(new TreeMap<>(runsByShard).values()));
+    SavepointRuns toSavepointRuns(DataKey key) {
+        return new SavepointRuns(
+                storeFormatVersion, List.copyOf(new TreeMap<>(runsByShard).values()), key.wrappedKey());
     }
 }

@@ -1,7 +1,7 @@
 package io.keylane.transfer.savepoint;
 
 import com.sun.nio.file.ExtendedOpenOption;
-import java.io.Closeable;
+import io.keylane.storage.object.ByteRanges;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
-/** Reads ranges whose bounds come from a file that may be damaged. Not thread-safe. */
-final class FileRanges implements Closeable {
+/** Reads ranges of a file. Not thread-safe. */
+final class FileRanges implements ByteRanges {
     /** A multiple of each block size that direct reads are used with. */
     private static final int WINDOW_BYTES = 1 << 20;
 
@@ -46,8 +46,8 @@ final class FileRanges implements Closeable {
         }
     }
 
-    /** Returns null if the range is not within the file. */
-    byte @Nullable [] readRange(long position, int length) throws IOException {
+    @Override
+    public byte @Nullable [] readRange(long position, int length) throws IOException {
         if (position < 0 || length < 0 || position + length > channel.size()) {
             return null;
         }

@@ -4,14 +4,11 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.storage.object.ObjectStoreException;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The savepoints that the coordinators remember for one job, as seen from this machine. */
@@ -20,109 +17,105 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
         return client.listSavepoints(jobName);
     }
 
-    void registerSavepoint(Path directory, String jobInstanceId, CheckpointId checkpoint) throws IOException {
-        registerSavepoint(
-                directory,
-                jobInstanceId,
-                checkpoint,
-                toRegisteredPath(client.getAccess().securityDirectory()));
+    void registerSavepoint(SavepointStorage storage, String jobInstanceId, CheckpointId checkpoint) throws IOException {
+        client.registerSavepoint(
+                createLocation(
+                        storage,
+                        jobInstanceId,
+                        checkpoint,
+                        client.getAccess().securityDirectory().toFile().getCanonicalPath()),
+                true);
     }
 
     /**
      * Keeps the security directory of the savepoint's writer, or stores that it is unknown. That of this command would
      * make a copy of a local cluster the only owner of its original's savepoint.
      */
-    void registerRestoredSavepoint(Path directory, SavepointManifest manifest) throws IOException {
-        var restored = new SavepointLocation(
-                jobName, getHostName(), toRegisteredPath(directory), manifest.jobInstanceId(), manifest.checkpoint());
+    void registerRestoredSavepoint(SavepointStorage storage, SavepointManifest manifest) throws IOException {
+        SavepointLocation restored = createLocation(storage, manifest.jobInstanceId(), manifest.checkpoint(), "");
         String securityDirectory = client.listSavepoints(manifest.job()).stream()
                 .filter(location -> location.hasSameDirectory(restored) && location.hasSameSavepoint(restored))
                 .map(SavepointLocation::securityDirectory)
                 .findFirst()
                 .orElse("");
-        registerSavepoint(directory, manifest.jobInstanceId(), manifest.checkpoint(), securityDirectory);
-    }
-
-    private void registerSavepoint(
-            Path directory, String jobInstanceId, CheckpointId checkpoint, String securityDirectory)
-            throws IOException {
         client.registerSavepoint(
-                new SavepointLocation(
-                        jobName,
-                        getHostName(),
-                        toRegisteredPath(directory),
-                        jobInstanceId,
-                        checkpoint,
-                        readDirectoryId(directory),
-                        securityDirectory),
-                true);
+                createLocation(storage, manifest.jobInstanceId(), manifest.checkpoint(), securityDirectory), true);
     }
 
-    /** Returns the locations of {@code directory} on all machines. It need not exist. */
-    public List<SavepointLocation> findLocations(Path directory) throws IOException {
-        List<String> paths = List.of(directory.toString(), toRegisteredPath(directory));
+    private SavepointLocation createLocation(
+            SavepointStorage storage, String jobInstanceId, CheckpointId checkpoint, String securityDirectory)
+            throws IOException {
+        return new SavepointLocation(
+                jobName,
+                storage.getHostName(),
+                storage.getCanonicalAddress().text(),
+                jobInstanceId,
+                checkpoint,
+                storage.readDirectoryId(),
+                securityDirectory);
+    }
+
+    /** Returns the locations with the address of {@code storage} on all machines. It need not exist. */
+    public List<SavepointLocation> findLocations(SavepointStorage storage) throws IOException {
+        List<String> paths =
+                List.of(storage.toString(), storage.getCanonicalAddress().text());
         return listLocations().stream()
                 .filter(location -> paths.contains(location.path()))
                 .toList();
     }
 
-    /** Returns whether this machine wrote the savepoint, and no longer has its directory. */
-    public static boolean isMissing(SavepointLocation location) {
-        return location.host().equals(getHostName()) && Files.notExists(Path.of(location.path()));
+    /** Deletes the savepoint, and then forgets it, unless it was only a copy of a registered one. */
+    public void deleteSavepoint(SavepointStorage storage) throws IOException {
+        List<SavepointLocation> locations = new ArrayList<>();
+        for (SavepointLocation location : findLocations(storage)) {
+            if (isRegisteredStorage(location, storage.access)) {
+                locations.add(location);
+            }
+        }
+        if (locations.isEmpty() && storage.isMissing()) {
+            throw new StartupException("%s does not exist".formatted(storage));
+        }
+        storage.deleteSavepoint();
+        locations.forEach(location -> client.registerSavepoint(location, false));
+    }
+
+    /** Returns whether the savepoint was on this machine or its object storage, and no longer is. */
+    public static boolean isMissing(SavepointLocation location, SavepointAccess access) throws IOException {
+        SavepointStorage storage = openStorage(location, access);
+        return location.host().equals(storage.getHostName()) && storage.isMissing();
     }
 
     /** Waits up to {@code timeout} for a command that is writing the savepoint at {@code location}. */
-    public static void waitUntilWritten(SavepointLocation location, Duration timeout) throws IOException {
-        SavepointLock.lockForReading(Path.of(location.path()), timeout).close();
+    public static void waitUntilWritten(SavepointLocation location, SavepointAccess access, Duration timeout)
+            throws IOException {
+        openStorage(location, access).lockForReading(timeout).close();
     }
 
     /** Returns why this machine cannot read the savepoint at {@code location}, or null. */
-    public static @Nullable String findAccessFailure(SavepointLocation location) {
-        Path directory = Path.of(location.path());
-        if (Files.notExists(directory)) {
-            return "This machine has no such directory";
-        }
+    public static @Nullable String findAccessFailure(SavepointLocation location, SavepointAccess access) {
+        SavepointStorage storage = openStorage(location, access);
         try {
-            SavepointManifest manifest = SavepointManifest.readManifest(directory);
+            if (storage instanceof SavepointDirectory && storage.isMissing()) {
+                return "This machine has no such directory";
+            }
+            SavepointManifest manifest = SavepointManifest.readManifest(storage);
             return manifest.jobInstanceId().equals(location.jobInstanceId())
                             && manifest.checkpoint().equals(location.checkpoint())
                     ? null
                     : "This machine has another savepoint there";
-        } catch (StartupException exception) {
-            return exception.getMessage();
-        } catch (IOException exception) {
-            return exception.toString();
+        } catch (StartupException | IOException exception) {
+            return ObjectStoreException.describeFailure(exception);
         }
     }
 
-    /** Returns whether this machine's directory at the path of {@code location} is the registered one, and not a copy. */
-    public static boolean isRegisteredDirectory(SavepointLocation location) {
-        return location.host().equals(getHostName())
-                || (!location.directoryId().isEmpty()
-                        && location.directoryId().equals(readDirectoryId(Path.of(location.path()))));
+    /** Returns whether what this machine has at the address of {@code location} is the registered savepoint, and not a copy. */
+    public static boolean isRegisteredStorage(SavepointLocation location, SavepointAccess access) throws IOException {
+        SavepointStorage storage = openStorage(location, access);
+        return location.host().equals(storage.getHostName())
+                || (!location.directoryId().isEmpty() && location.directoryId().equals(storage.readDirectoryId()));
     }
 
-    /** No command changes the lock file after its creation, and no copy can keep its inode's change time. */
-    static String readDirectoryId(Path directory) {
-        try {
-            Map<String, Object> attributes =
-                    Files.readAttributes(directory.resolve(SavepointLock.FILE_NAME), "unix:ino,ctime");
-            return attributes.get("ino") + "@" + attributes.get("ctime");
-        } catch (IOException | UnsupportedOperationException exception) {
-            return "";
-        }
-    }
-
-    private static String toRegisteredPath(Path directory) throws IOException {
-        return directory.toFile().getCanonicalPath();
-    }
-
-    private static String getHostName() {
-        try {
-            return InetAddress.getLocalHost().getHostName();
-        } catch (UnknownHostException exception) {
-            // The message starts with the name that does not resolve.
-            return String.valueOf(exception.getMessage()).split(":", 2)[0];
-        }
+    private static SavepointStorage openStorage(SavepointLocation location, SavepointAccess access) {
+        return new SavepointAddress(location.path()).openStorage(access);
     }
 }

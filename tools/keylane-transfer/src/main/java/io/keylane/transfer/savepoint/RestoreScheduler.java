@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,8 +26,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Offers each shard of a savepoint to its first reachable replica, from which the others repair theirs, and waits until
- * every reachable replica and a quorum have it. A node with a stalled disk is reachable, so after {@link #STALL_TIMEOUT}
+ * Offers each shard of a savepoint to its replicas, and waits until every reachable replica and a quorum have it. All replicas read from
+ * object storage. From a directory only the first reachable one does, and the others repair theirs. A node with a stalled disk is reachable, so after {@link #STALL_TIMEOUT}
  * without progress, each replica that lacks a shard gets the offer, and a quorum suffices.
  * The members of a {@link TransferGroup} offer equal shares.
  */
@@ -40,7 +41,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
     /** Covers the rewrite of a large shard, or its paced copy to another replica. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofHours(1);
 
-    private record NodeStatus(long arrivalNanos, BitSet shards) {}
+    private record NodeStatus(long arrivalNanos, BitSet shards, OptionalLong copiedBytes) {}
 
     /** Returns no placement if the restore has ended. */
     interface PlacementSource {
@@ -51,7 +52,8 @@ final class RestoreScheduler implements RestoreServer.Listener {
     private final TransferPlan plan;
     private final @Nullable TransferGroup group;
     private final AtomicLong sentBytes;
-    private final SavepointRuns runs;
+    private final RunSource source;
+    private final long[] shardBytes;
     private final LongSupplier clock;
     private final long startNanos;
     private final ProgressReporter progress = new ProgressReporter("Restoring");
@@ -66,16 +68,16 @@ final class RestoreScheduler implements RestoreServer.Listener {
     RestoreScheduler(
             ClusterAccess access,
             TransferPlan plan,
-            SavepointRuns runs,
+            RunSource source,
             @Nullable TransferGroup group,
             AtomicLong sentBytes) {
-        this(access, plan, runs, group, sentBytes, System::nanoTime);
+        this(access, plan, source, group, sentBytes, System::nanoTime);
     }
 
     RestoreScheduler(
             ClusterAccess access,
             TransferPlan plan,
-            SavepointRuns runs,
+            RunSource source,
             @Nullable TransferGroup group,
             AtomicLong sentBytes,
             LongSupplier clock) {
@@ -87,7 +89,8 @@ final class RestoreScheduler implements RestoreServer.Listener {
         this.plan = plan;
         this.group = group;
         this.sentBytes = sentBytes;
-        this.runs = runs;
+        this.source = source;
+        shardBytes = source.runs().sumShardBytes();
     }
 
     /** The plan's checkpoint is committed, and no replica had a segment before it. */
@@ -97,7 +100,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
             // Each server has a thread for the network and one for the files.
             int maxCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
             while (servers.size() < Math.min(maxCount, plan.placement().nodes().size())) {
-                servers.add(new RestoreServer(access, plan.directory(), runs, plan.checkpoint(), this));
+                servers.add(new RestoreServer(access, source, plan.checkpoint(), this));
             }
             for (Placement placement = plan.placement();
                     placement != null && !checkCompletion(placement);
@@ -136,7 +139,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
                 .filter(isOwnShard)
                 .filter(shard -> {
                     int[] replicas = listReachableReplicas(placement, shard);
-                    if (hasStalled) {
+                    if (hasStalled || source.storage() instanceof SavepointBucket) {
                         return Arrays.stream(replicas).anyMatch(node -> node == nodeIndex)
                                 && !getStatus(placement, nodeIndex).shards.get(shard);
                     }
@@ -150,6 +153,8 @@ final class RestoreScheduler implements RestoreServer.Listener {
     boolean checkCompletion(Placement placement) {
         int reachableCount = 0;
         int restoredCount = 0;
+        long reachableBytes = 0;
+        long restoredBytes = 0;
         boolean hasQuorum = true;
         boolean isQuorumRestored = true;
         for (int shard = 0; shard < placement.getShardCount(); shard++) {
@@ -158,6 +163,8 @@ final class RestoreScheduler implements RestoreServer.Listener {
             reachableCount += replicas.length;
             int restoredReplicaCount = countRestored(placement, shard, replicas);
             restoredCount += restoredReplicaCount;
+            reachableBytes += replicas.length * shardBytes[shard];
+            restoredBytes += restoredReplicaCount * shardBytes[shard];
             isQuorumRestored &= restoredReplicaCount >= Placement.WRITE_QUORUM;
         }
         long nowNanos = clock.getAsLong();
@@ -174,7 +181,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
             throw new ClusterUnavailableException(
                     "The storage nodes restored no shard within %d s".formatted(PROGRESS_TIMEOUT.toSeconds()));
         } else if (hasQuorum) {
-            progress.recordProgress((double) restoredCount / reachableCount, byteCount);
+            progress.recordProgress((double) restoredBytes / (double) Math.max(1, reachableBytes), byteCount);
         } else {
             progress.recordWait("a quorum of the storage nodes");
         }
@@ -197,19 +204,25 @@ final class RestoreScheduler implements RestoreServer.Listener {
 
     private NodeStatus getStatus(Placement placement, int nodeIndex) {
         return statusesByNode.computeIfAbsent(
-                placement.nodes().get(nodeIndex).name(), name -> new NodeStatus(startNanos, new BitSet()));
+                placement.nodes().get(nodeIndex).name(),
+                name -> new NodeStatus(startNanos, new BitSet(), OptionalLong.empty()));
     }
 
     @Override
     public void handleStatus(String nodeName, RestoreStatus status) {
         BitSet shards = new BitSet();
         Arrays.stream(status.shards()).forEach(shards::set);
-        statusesByNode.put(nodeName, new NodeStatus(clock.getAsLong(), shards));
+        NodeStatus previous = statusesByNode.put(
+                nodeName, new NodeStatus(clock.getAsLong(), shards, OptionalLong.of(status.copiedBytes())));
+        if (previous != null) {
+            // A node's count starts again with its process.
+            unreportedBytes.addAndGet(
+                    Math.max(0, status.copiedBytes() - previous.copiedBytes.orElse(status.copiedBytes())));
+        }
     }
 
     @Override
     public void recordBytes(long byteCount) {
-        unreportedBytes.addAndGet(byteCount);
         sentBytes.addAndGet(byteCount);
     }
 

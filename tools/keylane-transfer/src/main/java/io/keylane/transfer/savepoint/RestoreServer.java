@@ -7,8 +7,11 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
+import io.keylane.protocol.message.RepairMessage.RestoreFailure;
 import io.keylane.protocol.message.RepairMessage.RestoreOffer;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
+import io.keylane.protocol.message.RepairMessage.RunObject;
+import io.keylane.protocol.message.RepairMessage.RunRedirect;
 import io.keylane.protocol.message.RepairMessage.SnapshotRequest;
 import io.keylane.protocol.message.RepairMessage.SnapshotResponse;
 import io.keylane.protocol.message.RepairMessage.SnapshotSummary;
@@ -19,15 +22,17 @@ import io.keylane.protocol.message.RunMessage.RunResponse;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.savepoint.RestoreCursor;
+import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Answers storage nodes' requests for the runs of a savepoint, as a peer with snapshots at {@code checkpoint} would.
+ * Answers storage nodes' requests for the runs of a savepoint, as a peer with snapshots at {@code checkpoint} would. It sends
+ * the pages of files, and redirects a node to objects.
  *
  * <p>Thread ownership: a loop of its own reads the files. Any thread may call the other methods.
  */
@@ -41,22 +46,21 @@ final class RestoreServer implements MessageHandler, AutoCloseable {
         void handleFailure(Throwable failure);
     }
 
-    private record OpenFile(Path path, RunFile file) {}
+    /** Enough for the node to prefetch small runs. */
+    private static final int MAX_REDIRECTED_QUERY_COUNT = 64;
 
-    private final Path directory;
+    private final RunSource source;
     private final SavepointRuns runs;
     private final CheckpointId checkpoint;
     private final Listener listener;
     private final ClientEnvironment environment;
     private final EventLoop fileLoop;
 
-    /** A node copies one run at a time. */
-    private final Map<String, OpenFile> openFilesByNode = new ConcurrentHashMap<>();
+    private final Map<String, RestoreCursor> cursorsByNode = new ConcurrentHashMap<>();
 
-    RestoreServer(
-            ClusterAccess access, Path directory, SavepointRuns runs, CheckpointId checkpoint, Listener listener) {
-        this.directory = directory;
-        this.runs = runs;
+    RestoreServer(ClusterAccess access, RunSource source, CheckpointId checkpoint, Listener listener) {
+        this.source = source;
+        this.runs = source.runs();
         this.checkpoint = checkpoint;
         this.listener = listener;
         environment =
@@ -76,6 +80,8 @@ final class RestoreServer implements MessageHandler, AutoCloseable {
     public void handleMessage(String senderName, Message message) {
         if (message instanceof RestoreStatus status) {
             listener.handleStatus(senderName, status);
+        } else if (message instanceof RestoreFailure failure) {
+            listener.handleFailure(new StartupException(senderName + ": " + failure.reason()));
         } else if (message instanceof SnapshotRequest request) {
             List<SnapshotSummary> snapshots = request.queries().stream()
                     .map(query -> new SnapshotSummary(
@@ -90,10 +96,7 @@ final class RestoreServer implements MessageHandler, AutoCloseable {
         } else if (message instanceof RunRequest request) {
             fileLoop.execute(() -> {
                 try {
-                    List<RunPage> pages = readPages(senderName, request);
-                    environment
-                            .getTransport()
-                            .sendMessage(senderName, new RunResponse(request.requestId(), request.purpose(), pages));
+                    environment.getTransport().sendMessage(senderName, answerRequest(senderName, request));
                 } catch (IOException | StartupException exception) {
                     listener.handleFailure(exception);
                 }
@@ -101,7 +104,7 @@ final class RestoreServer implements MessageHandler, AutoCloseable {
         }
     }
 
-    private List<RunPage> readPages(String nodeName, RunRequest request) throws IOException {
+    private Message answerRequest(String nodeName, RunRequest request) throws IOException {
         if (request.format().version() < runs.storeFormatVersion()) {
             throw new StartupException("The savepoint has store_format_version=%d, but %s reads only up to %d"
                     .formatted(
@@ -109,35 +112,41 @@ final class RestoreServer implements MessageHandler, AutoCloseable {
                             nodeName,
                             request.format().version()));
         }
-        List<RunPage> pages = new ArrayList<>();
-        long byteCount = 0;
-        while (byteCount < RunPage.MAX_BYTES && pages.size() < request.queries().size()) {
-            RunPage page = readPage(nodeName, request.queries().get(pages.size()));
-            pages.add(page);
-            byteCount += page.countBytes();
+        if (source.storage() instanceof SavepointBucket bucket) {
+            return createRedirect(bucket, request);
         }
-        listener.recordBytes(byteCount);
-        return pages;
+        List<RunPage> pages = cursorsByNode
+                .computeIfAbsent(nodeName, name -> new RestoreCursor())
+                .readPages(
+                        request.queries(),
+                        query -> source.openRun(ShardReplica.getIndex(query.shard()), query.runId()));
+        listener.recordBytes(pages.stream().mapToLong(RunPage::countBytes).sum());
+        return new RunResponse(request.requestId(), request.purpose(), pages);
     }
 
-    private RunPage readPage(String nodeName, RunQuery query) throws IOException {
-        Path path = RunFile.getPath(directory, ShardReplica.getIndex(query.shard()), query.runId());
-        OpenFile open = openFilesByNode.get(nodeName);
-        if (open == null || !open.path.equals(path) || open.file.getNextPartIndex() > query.partIndex()) {
-            if (open != null) {
-                open.file.close();
-            }
-            open = new OpenFile(path, RunFile.openForReading(path, query.runId()));
-            openFilesByNode.put(nodeName, open);
+    private RunRedirect createRedirect(SavepointBucket bucket, RunRequest request) throws IOException {
+        List<RunObject> objects = new ArrayList<>();
+        for (RunQuery query :
+                request.queries().stream().limit(MAX_REDIRECTED_QUERY_COUNT).toList()) {
+            int shard = ShardReplica.getIndex(query.shard());
+            SavedRun run = runs.getRun(shard, query.runId());
+            objects.add(new RunObject(query, bucket.getRunName(shard, run).key(), run.fileBytes()));
         }
-        return open.file.readPage(query.partIndex());
+        return new RunRedirect(
+                ShardReplica.getJobId(request.queries().get(0).shard()),
+                request.requestId(),
+                JobProgress.NONE,
+                request.purpose(),
+                bucket.getPrefix().bucket(),
+                objects,
+                source.key().bytes());
     }
 
     @Override
     public void close() throws IOException {
         environment.close();
-        for (OpenFile open : openFilesByNode.values()) {
-            open.file.close();
+        for (RestoreCursor cursor : cursorsByNode.values()) {
+            cursor.close();
         }
     }
 }

@@ -1,8 +1,9 @@
 package io.keylane.transfer.savepoint;
 
 import io.keylane.node.PrivateFiles;
-import io.keylane.protocol.format.Compression;
 import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.storage.savepoint.RunCodec;
+import io.keylane.storage.savepoint.SavedRunReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,14 +28,16 @@ final class RunFileWriter implements Closeable {
     private final Path partialFile;
     private final long runId;
     private final FileChannel channel;
-    private RunFile.PartSequence parts;
+    private final DataKey key;
+    private final RunCodec parts;
     private long fileBytes;
 
-    private RunFileWriter(Path file, long runId) throws IOException {
+    private RunFileWriter(Path file, long runId, DataKey key) throws IOException {
         this.file = file;
         this.runId = runId;
         partialFile = RunFile.createPartialPath(file);
-        parts = new RunFile.PartSequence(runId);
+        this.key = key;
+        parts = new RunCodec(runId, key.bytes());
         channel = FileChannel.open(
                 partialFile,
                 Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
@@ -42,13 +45,14 @@ final class RunFileWriter implements Closeable {
     }
 
     /** Starts with the intact parts of {@code earlierFile}, if that exists. */
-    static RunFileWriter create(Path file, long runId, @Nullable Path earlierFile) throws IOException {
-        return copyIntactParts(new RunFileWriter(file, runId), earlierFile);
+    static RunFileWriter create(Path file, long runId, DataKey key, @Nullable Path earlierFile) throws IOException {
+        return copyIntactParts(new RunFileWriter(file, runId, key), earlierFile);
     }
 
     /** Like {@link #create}, for a savepoint that has no manifest yet; see {@link #checkFence}. */
-    static RunFileWriter createFenced(Path file, long runId, @Nullable Path earlierFile) throws IOException {
-        RunFileWriter writer = new RunFileWriter(file, runId);
+    static RunFileWriter createFenced(Path file, long runId, DataKey key, @Nullable Path earlierFile)
+            throws IOException {
+        RunFileWriter writer = new RunFileWriter(file, runId, key);
         try {
             checkFence(writer.partialFile);
         } catch (IOException exception) {
@@ -70,9 +74,10 @@ final class RunFileWriter implements Closeable {
     }
 
     private static RunFileWriter copyIntactParts(RunFileWriter writer, @Nullable Path earlierFile) throws IOException {
-        try (RunFile earlier = earlierFile == null ? null : RunFile.openForReading(earlierFile, writer.runId)) {
+        try (FileRanges earlier = earlierFile == null ? null : FileRanges.openCached(earlierFile)) {
             if (earlier != null) {
-                writer.parts = earlier.readIntactParts(writer::writeBytes);
+                new SavedRunReader(String.valueOf(earlierFile), earlier, writer.parts)
+                        .copyIntactParts(writer::writeBytes);
             }
         } catch (NoSuchFileException finishedOrDeleted) {
             return writer;
@@ -102,16 +107,7 @@ final class RunFileWriter implements Closeable {
 
     /** Appends the next parts. A damaged one throws the store's corruption, and is not written. */
     void appendPage(RunPage page) throws IOException {
-        for (byte[] part : page.parts()) {
-            byte[] frame = Compression.compressBytes(new byte[0], part);
-            ByteBuffer header = ByteBuffer.allocate(parts.getHeaderBytes());
-            if (parts.getNextPartIndex() == 0) {
-                header.putInt(page.directoryBytes());
-            }
-            header.putInt(frame.length).putInt(part.length);
-            parts.verifyPart(part, page.directoryBytes());
-            writeBytes(header.array(), frame);
-        }
+        parts.encodePage(page, this::writeBytes);
     }
 
     private void writeBytes(byte[] header, byte[] frame) throws IOException {
@@ -132,7 +128,7 @@ final class RunFileWriter implements Closeable {
             Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (NoSuchFileException exception) {
             // Another writer may have finished the run, and deleted this one's file.
-            if (!Files.exists(file) || !RunFile.isIntact(file, runId)) {
+            if (!Files.exists(file) || !RunFile.isIntact(file, runId, key)) {
                 throw exception;
             }
         }

@@ -5,6 +5,7 @@ import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.storage.savepoint.SavedRunReader;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardImport;
 import io.keylane.store.ShardPosition;
@@ -16,7 +17,6 @@ import io.keylane.transfer.editor.ShardRange;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -36,22 +36,21 @@ final class RunFilter {
     private RunFilter() {}
 
     /**
-     * Adds new run files to {@code directory}, and returns {@code runs} with those for {@code shard}.
+     * Adds new runs to {@code update}, and returns those of {@code source} with these for {@code shard}.
      *
-     * @param storeDirectory must be missing or empty; it is deleted afterwards
      * @param filter returns the entries of a page that remain
      */
-    static SavepointRuns filterShard(
-            Path directory, SavepointRuns runs, int shard, Path storeDirectory, UnaryOperator<byte[]> filter)
+    static SavepointRuns filterShard(RunSource source, SavepointUpdate update, int shard, UnaryOperator<byte[]> filter)
             throws IOException {
-        PrivateFiles.createDirectory(storeDirectory);
+        SavepointRuns runs = source.runs();
+        Path storeDirectory = update.createTemporaryDirectory(source.key());
         try (StateStore store =
                 StateStores.open(storeDirectory, MEMORY, new SecureRandom().nextLong(), new CompositeMeterRegistry())) {
-            loadRuns(store, directory, runs, shard);
+            loadRuns(store, source, shard);
             copyEntries(store, filter);
             List<List<SavedRun>> shards = new ArrayList<>(runs.shards());
-            shards.set(shard, saveRuns(store, directory, shard));
-            return new SavepointRuns(store.getRunFormat().version(), shards);
+            shards.set(shard, saveRuns(store, update, source.key(), shard));
+            return new SavepointRuns(store.getRunFormat().version(), shards, runs.wrappedKey());
         } finally {
             PrivateFiles.deleteRecursively(storeDirectory);
         }
@@ -61,19 +60,20 @@ final class RunFilter {
         return new ShardPosition(new CheckpointId(1, epoch), Long.MIN_VALUE);
     }
 
-    private static void loadRuns(StateStore store, Path directory, SavepointRuns runs, int shard) throws IOException {
-        List<RunSummary> summaries = runs.describeRuns(shard, createPosition(1).checkpoint());
+    private static void loadRuns(StateStore store, RunSource source, int shard) throws IOException {
+        List<RunSummary> summaries =
+                source.runs().describeRuns(shard, createPosition(1).checkpoint());
         ShardImport restore = store.openRestore(INPUT_SHARD, createPosition(1), summaries);
         for (RunSummary run : summaries) {
-            RunFile.readPages(
-                    RunFile.getPath(directory, shard, run.runId()),
-                    run.runId(),
-                    (page, partIndex) ->
-                            restore.acceptPage(RunQuery.createForParts(INPUT_SHARD, run.runId(), partIndex), page));
+            try (SavedRunReader reader = source.openRun(shard, run.runId())) {
+                reader.readPages((page, partIndex) ->
+                        restore.acceptPage(RunQuery.createForParts(INPUT_SHARD, run.runId(), partIndex), page));
+            }
         }
         while (!restore.isComplete()) {
             if (!restore.createQueries().isEmpty()) {
-                throw new IOException("The temporary copy of shard=%d in %s is damaged".formatted(shard, directory));
+                throw new IOException(
+                        "The temporary copy of shard=%d in %s is damaged".formatted(shard, source.storage()));
             }
             LockSupport.parkNanos(POLL_NANOS);
         }
@@ -94,23 +94,19 @@ final class RunFilter {
         }
     }
 
-    private static List<SavedRun> saveRuns(StateStore store, Path directory, int shard) throws IOException {
+    private static List<SavedRun> saveRuns(StateStore store, SavepointUpdate update, DataKey key, int shard)
+            throws IOException {
         List<SavedRun> savedRuns = new ArrayList<>();
         try (ShardSnapshot snapshot = store.openSnapshot(OUTPUT_SHARD)) {
             for (RunSummary run : snapshot.listRuns()) {
-                Path path = RunFile.getPath(directory, shard, run.runId());
-                try (RunFileWriter file = RunFileWriter.create(path, run.runId(), null)) {
-                    while (!file.isComplete()) {
-                        file.appendPage(snapshot.readRun(
-                                RunQuery.createForParts(OUTPUT_SHARD, run.runId(), file.getNextPartIndex()),
-                                PAGE_BYTES));
-                    }
-                    file.finishFile();
-                }
-                savedRuns.add(SavedRun.create(run.runId(), Files.size(path)));
+                savedRuns.add(update.writeRun(
+                        shard,
+                        run,
+                        key,
+                        partIndex -> snapshot.readRun(
+                                RunQuery.createForParts(OUTPUT_SHARD, run.runId(), partIndex), PAGE_BYTES)));
             }
         }
-        PrivateFiles.forcePath(directory);
         return savedRuns;
     }
 }

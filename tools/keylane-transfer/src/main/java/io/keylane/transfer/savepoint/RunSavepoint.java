@@ -3,6 +3,7 @@ package io.keylane.transfer.savepoint;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
+import io.keylane.storage.savepoint.SavedRunReader;
 import io.keylane.transfer.load.ImportSession;
 import io.keylane.transfer.session.Futures;
 import java.io.IOException;
@@ -14,31 +15,27 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a savepoint that consists of {@link RunFile}s. */
+/** Reads a savepoint that consists of runs. */
 final class RunSavepoint implements Savepoint {
-    private final Path directory;
+    private final RunSource source;
     private final SavepointManifest manifest;
     private final SavepointRuns runs;
     private final String restoreProgress;
     private final @Nullable Path workDirectory;
     private final SavepointLock lock;
 
-    RunSavepoint(
-            Path directory,
-            SavepointManifest manifest,
-            SavepointRuns runs,
-            @Nullable Path workDirectory,
-            SavepointLock lock)
+    RunSavepoint(RunSource source, SavepointManifest manifest, @Nullable Path workDirectory, SavepointLock lock)
             throws IOException {
         this.lock = lock;
         this.workDirectory = workDirectory;
-        this.directory = directory;
+        this.source = source;
         this.manifest = manifest;
-        this.runs = runs;
+        runs = source.runs();
         restoreProgress = "runs " + manifest.computeChecksum();
-        runs.checkFileSizes(directory);
+        source.storage().checkRunSizes(runs);
     }
 
     @Override
@@ -54,16 +51,23 @@ final class RunSavepoint implements Savepoint {
         List<Futures.Task> tasks = new ArrayList<>();
         for (int shard = 0; shard < runs.shards().size(); shard++) {
             for (SavepointRuns.SavedRun run : runs.shards().get(shard)) {
-                Path path = RunFile.getPath(directory, shard, run.parseId());
-                tasks.add(() -> RunFile.readPages(path, run.parseId(), (page, partIndex) -> {
+                int runShard = shard;
+                tasks.add(() -> verifyRun(runShard, run, byteCount -> {
                     synchronized (progress) {
-                        progress.recordProgress(
-                                (double) verifiedBytes.addAndGet(page.countBytes()) / totalBytes, page.countBytes());
+                        progress.recordProgress((double) verifiedBytes.addAndGet(byteCount) / totalBytes, byteCount);
                     }
                 }));
             }
         }
         Futures.runTasks(tasks, Runtime.getRuntime().availableProcessors());
+    }
+
+    private void verifyRun(int shard, SavepointRuns.SavedRun run, LongConsumer progressListener) throws IOException {
+        AtomicLong offset = new AtomicLong();
+        try (SavedRunReader reader = source.openRun(shard, run.parseId())) {
+            reader.readPages((page, partIndex) ->
+                    progressListener.accept(reader.getOffset() - offset.getAndSet(reader.getOffset())));
+        }
     }
 
     @Override
@@ -79,6 +83,7 @@ final class RunSavepoint implements Savepoint {
                 ? session.awaitStep(
                         session.submitCommit(editor -> editor.commitWithoutSegments(epoch, restoreProgress)))
                 : session.grant().completed();
+        String address = source.storage().getAbsoluteAddress();
         restoreShards(
                 session,
                 placement -> new TransferPlan(
@@ -86,8 +91,9 @@ final class RunSavepoint implements Savepoint {
                         session.grant().jobId(),
                         checkpoint,
                         placement,
-                        directory,
+                        address,
                         null,
+                        runs.wrappedKey(),
                         RunFile.COMPRESSOR_VERSION,
                         Long.MIN_VALUE));
     }
@@ -97,7 +103,7 @@ final class RunSavepoint implements Savepoint {
         TransferPlan plan = planFactory.apply(session.readPlacement());
         AtomicInteger sharedVersion = new AtomicInteger(plan.placement().version());
         try (TransferGroup group = workDirectory == null ? null : TransferGroup.createGroup(workDirectory, plan)) {
-            new RestoreScheduler(session.access(), plan, runs, group, new AtomicLong()).restoreShards(() -> {
+            new RestoreScheduler(session.access(), plan, source, group, new AtomicLong()).restoreShards(() -> {
                 Placement placement = session.readPlacement();
                 if (group != null && sharedVersion.getAndSet(placement.version()) != placement.version()) {
                     group.writePlan(planFactory.apply(placement));

@@ -16,33 +16,36 @@ import org.jspecify.annotations.Nullable;
 /** A complete savepoint of any format. */
 public interface Savepoint extends StateSource {
     /** Checks the manifest and the size of each file. No command rewrites the savepoint until it is closed. */
-    static Savepoint open(Path directory) throws IOException {
-        return open(directory, null);
+    static Savepoint open(SavepointStorage storage) throws IOException {
+        return open(storage, null);
     }
 
     /** With a {@code workDirectory}, each {@link TransferAssistant} of that directory takes a part of a restore. */
-    static Savepoint open(Path directory, @Nullable Path workDirectory) throws IOException {
-        SavepointLock lock = SavepointEraser.lockForReading(directory);
+    static Savepoint open(SavepointStorage storage, @Nullable Path workDirectory) throws IOException {
+        if (workDirectory != null) {
+            storage.requireDirectory("--work-directory");
+        }
+        SavepointLock lock = storage.lockForReading(SavepointLock.DEFAULT_TIMEOUT);
         try {
-            return openLocked(directory, workDirectory, lock);
+            return openLocked(storage, workDirectory, lock);
         } catch (IOException | RuntimeException exception) {
             lock.close();
             throw exception;
         }
     }
 
-    private static Savepoint openLocked(Path directory, @Nullable Path workDirectory, SavepointLock lock)
+    private static Savepoint openLocked(SavepointStorage storage, @Nullable Path workDirectory, SavepointLock lock)
             throws IOException {
-        SavepointManifest manifest = SavepointManifest.readManifest(directory);
+        SavepointManifest manifest = SavepointManifest.readManifest(storage);
         SavepointRuns runs = manifest.runs();
         if (runs == null && workDirectory != null) {
             throw new StartupException(
                     "%s has format_version=1, which only one machine can restore. Omit --work-directory"
-                            .formatted(directory));
+                            .formatted(storage));
         }
         return runs == null
-                ? new SavepointSource(directory, lock)
-                : new RunSavepoint(directory, manifest, runs, workDirectory, lock);
+                ? new SavepointSource(storage.requireDirectory("A savepoint with format_version=1"), manifest, lock)
+                : new RunSavepoint(new RunSource(storage, runs), manifest, workDirectory, lock);
     }
 
     static void checkFileSize(Path file, long expectedBytes) throws IOException {

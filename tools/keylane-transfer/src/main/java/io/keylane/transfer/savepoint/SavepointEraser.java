@@ -33,14 +33,16 @@ import java.util.stream.Stream;
  * in that order. After an interruption, {@link #finishErasure} completes the moves.
  */
 public final class SavepointEraser {
-    private static final String PENDING_DIRECTORY = "erasure";
+    static final String PENDING_DIRECTORY = "erasure";
 
-    private final Path directory;
+    private final SavepointStorage storage;
+    private final SavepointUpdate update;
     private final SavepointManifest manifest;
 
-    private SavepointEraser(Path directory) throws IOException {
-        this.directory = directory;
-        manifest = SavepointManifest.readManifest(directory);
+    private SavepointEraser(SavepointStorage storage, SavepointUpdate update) throws IOException {
+        this.storage = storage;
+        this.update = update;
+        manifest = SavepointManifest.readManifest(storage);
     }
 
     /**
@@ -49,33 +51,40 @@ public final class SavepointEraser {
      * @param keySerializer gives the keys' bytes in the savepoint's format, which may be an earlier release's
      */
     public static Set<Integer> eraseKeys(
-            Path directory,
+            SavepointStorage storage,
             JobGraph graph,
             String operator,
             Function<ValueJson<?>, List<byte[]>> keySerializer,
             Duration lockTimeout)
             throws IOException {
-        try (var unused = SavepointLock.lockForWriting(directory, lockTimeout)) {
-            movePendingFiles(directory);
-            SavepointEraser eraser = new SavepointEraser(directory);
-            ValueJson<?> keyFormat = StateFormat.findKeyFormat(graph, eraser.manifest.catalog(), operator);
-            if (keyFormat == null) {
-                return Set.of();
+        while (true) {
+            try (SavepointUpdate update = storage.beginUpdate(lockTimeout)) {
+                return new SavepointEraser(storage, update).rewriteSavepoint(graph, operator, keySerializer);
+            } catch (SavepointUpdate.ConflictException conflict) {
+                System.err.println(conflict.getMessage() + ". Erasing from its result.");
             }
-            List<byte[]> keys = keySerializer.apply(keyFormat);
-            Set<ByteBuffer> matchedKeys = eraser.rewriteShards(operator, keys);
-            return IntStream.range(0, keys.size())
-                    .filter(index -> matchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
-                    .boxed()
-                    .collect(Collectors.toSet());
         }
     }
 
+    private Set<Integer> rewriteSavepoint(
+            JobGraph graph, String operator, Function<ValueJson<?>, List<byte[]>> keySerializer) throws IOException {
+        ValueJson<?> keyFormat = StateFormat.findKeyFormat(graph, manifest.catalog(), operator);
+        if (keyFormat == null) {
+            return Set.of();
+        }
+        List<byte[]> keys = keySerializer.apply(keyFormat);
+        Set<ByteBuffer> matchedKeys = rewriteShards(operator, keys);
+        return IntStream.range(0, keys.size())
+                .filter(index -> matchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
     /** Returns a lock under which no erasure is pending. */
-    static SavepointLock lockForReading(Path directory) throws IOException {
+    static SavepointLock lockForReading(Path directory, Duration timeout) throws IOException {
         while (true) {
             finishErasure(directory);
-            SavepointLock lock = SavepointLock.lockForReading(directory, SavepointLock.DEFAULT_TIMEOUT);
+            SavepointLock lock = SavepointLock.lockForReading(directory, timeout);
             if (!hasPendingErasure(directory)) {
                 return lock;
             }
@@ -95,7 +104,8 @@ public final class SavepointEraser {
         return Files.exists(directory.resolve(PENDING_DIRECTORY).resolve(SavepointManifest.FILE_NAME));
     }
 
-    private static void movePendingFiles(Path directory) throws IOException {
+    /** Requires the lock for writing. */
+    static void movePendingFiles(Path directory) throws IOException {
         Path pending = directory.resolve(PENDING_DIRECTORY);
         if (hasPendingErasure(directory)) {
             try (Stream<Path> files = Files.list(pending)) {
@@ -110,9 +120,6 @@ public final class SavepointEraser {
     }
 
     private Set<ByteBuffer> rewriteShards(String operator, List<byte[]> keys) throws IOException {
-        Path pending = directory.resolve(PENDING_DIRECTORY);
-        PrivateFiles.deleteRecursively(pending);
-        PrivateFiles.createDirectory(pending);
         long[] fileBytes = manifest.shardFileBytes();
         Map<Integer, Set<ByteBuffer>> keysByShard = keys.stream()
                 .collect(Collectors.groupingBy(
@@ -123,16 +130,16 @@ public final class SavepointEraser {
         if (runs != null) {
             for (var shard : keysByShard.entrySet()) {
                 runs = RunFilter.filterShard(
-                        directory,
-                        runs,
+                        new RunSource(storage, runs),
+                        update,
                         shard.getKey(),
-                        pending,
                         page -> removeEntries(page, operator, shard.getValue(), matchedKeys));
             }
-            manifest.withRuns(runs).writeManifest(directory);
-            runs.deleteOtherFiles(directory);
+            update.commitManifest(manifest.withRuns(runs));
             return matchedKeys;
         }
+        Path directory = storage.requireDirectory("A savepoint with format_version=1");
+        Path pending = update.createTemporaryDirectory(DataKey.NONE);
         for (var shard : keysByShard.entrySet()) {
             try (ShardFile input = ShardFile.openFile(directory, shard.getKey(), manifest);
                     ShardFile output = input.createReplacement(pending)) {

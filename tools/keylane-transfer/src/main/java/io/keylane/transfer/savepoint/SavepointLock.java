@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a savepoint's directory to one command that writes it, or to any number that read it. The operating system
- * releases the lock of a process that ends. The lock's file is never deleted.
+ * releases the lock of a process that ends. The lock's file lasts as long as the savepoint.
  */
 final class SavepointLock implements Closeable {
+    static final SavepointLock NONE = new SavepointLock(null);
     static final String FILE_NAME = ".lock";
     static final Duration DEFAULT_TIMEOUT = Duration.ofHours(1);
 
@@ -52,7 +53,7 @@ final class SavepointLock implements Closeable {
         try {
             return awaitLock(directory, FileChannel.open(directory.resolve(FILE_NAME)), true, timeout);
         } catch (IOException exception) {
-            return new SavepointLock(null);
+            return NONE;
         }
     }
 

@@ -11,7 +11,6 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -44,19 +43,19 @@ public record SavepointManifest(
         Map<String, List<Integer>> formerPartitionCounts) {
     static final String FILE_NAME = "manifest.json";
 
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     private record Envelope(
             int formatVersion, long checksum, @Nullable JsonNode savepoint) {}
 
-    public static SavepointManifest readManifest(Path directory) throws IOException {
-        SavepointEraser.finishErasure(directory);
-        Path file = directory.resolve(FILE_NAME);
-        if (!Files.isRegularFile(file)) {
-            throw new StartupException("%s is not a complete savepoint: it has no %s".formatted(directory, FILE_NAME));
+    public static SavepointManifest readManifest(SavepointStorage storage) throws IOException {
+        byte[] bytes = storage.readManifestBytes();
+        if (bytes == null) {
+            throw new StartupException("%s is not a complete savepoint: it has no %s".formatted(storage, FILE_NAME));
         }
+        String file = storage.resolveChild(FILE_NAME).toString();
         try {
-            return unwrapEnvelope(file, AdminJson.MAPPER.readValue(file.toFile(), Envelope.class));
+            return unwrapEnvelope(file, AdminJson.MAPPER.readValue(bytes, Envelope.class));
         } catch (JacksonException exception) {
             int lineNumber = exception.getLocation() == null
                     ? 1
@@ -67,7 +66,7 @@ public record SavepointManifest(
     }
 
     /** The checksum covers the stored fields, so it still matches when a later release has added others. */
-    private static SavepointManifest unwrapEnvelope(Path file, @Nullable Envelope envelope) throws IOException {
+    private static SavepointManifest unwrapEnvelope(String file, @Nullable Envelope envelope) throws IOException {
         if (envelope != null && (envelope.formatVersion < 1 || envelope.formatVersion > FORMAT_VERSION)) {
             throw new StartupException("%s has format_version=%d, but this release reads 1 to %d"
                     .formatted(file, envelope.formatVersion, FORMAT_VERSION));
@@ -96,13 +95,15 @@ public record SavepointManifest(
     }
 
     void writeManifest(Path directory) throws IOException {
-        PrivateFiles.writeFile(
-                directory.resolve(FILE_NAME),
-                AdminJson.MAPPER
-                                .writerWithDefaultPrettyPrinter()
-                                .writeValueAsString(new Envelope(
-                                        FORMAT_VERSION, computeChecksum(), AdminJson.MAPPER.valueToTree(this)))
-                        + "\n");
+        PrivateFiles.writeFile(directory.resolve(FILE_NAME), formatJson());
+    }
+
+    String formatJson() throws IOException {
+        return AdminJson.MAPPER
+                        .writerWithDefaultPrettyPrinter()
+                        .writeValueAsString(
+                                new Envelope(FORMAT_VERSION, computeChecksum(), AdminJson.MAPPER.valueToTree(this)))
+                + "\n";
     }
 
     /** Covers the content rather than the text, so line endings and indentation do not matter. */

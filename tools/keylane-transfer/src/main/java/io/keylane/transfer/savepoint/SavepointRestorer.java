@@ -28,12 +28,12 @@ public final class SavepointRestorer {
             ClusterClient client,
             String jobName,
             JobGraph graph,
-            Path directory,
+            SavepointStorage storage,
             @Nullable Path workDirectory,
             boolean replacesJob,
             boolean repeatsOutput)
             throws IOException {
-        try (Savepoint source = Savepoint.open(directory, workDirectory)) {
+        try (Savepoint source = Savepoint.open(storage, workDirectory)) {
             SavepointManifest manifest = source.getManifest();
             String conflict = manifest.catalog().findUpgradeConflict(StateSchema.describeGraph(graph));
             if (conflict != null) {
@@ -59,7 +59,7 @@ public final class SavepointRestorer {
             OutputGuard registeringGuard = new ClaimGuard(
                             guard, client::describeOutput, jobName, graph, manifest.jobInstanceId(), repeatsOutput)
                     .withExistingOutput(graph)
-                    .withFinalAction(() -> registerSavepoint(client, jobName, directory, manifest));
+                    .withFinalAction(() -> registerSavepoint(client, jobName, storage, manifest));
             new StateImporter(client, jobName, graph, source, replacesJob, registeringGuard).importState();
             return manifest;
         } catch (ConnectorException exception) {
@@ -68,9 +68,9 @@ public final class SavepointRestorer {
     }
 
     private static void registerSavepoint(
-            ClusterClient client, String jobName, Path directory, SavepointManifest manifest) {
+            ClusterClient client, String jobName, SavepointStorage storage, SavepointManifest manifest) {
         try {
-            new RegisteredSavepoints(client, jobName).registerRestoredSavepoint(directory, manifest);
+            new RegisteredSavepoints(client, jobName).registerRestoredSavepoint(storage, manifest);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

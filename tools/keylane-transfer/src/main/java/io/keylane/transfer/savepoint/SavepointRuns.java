@@ -13,40 +13,66 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The run files of a savepoint.
+ * The runs of a savepoint.
  *
  * @param storeFormatVersion the highest version of the stores that they came from
  * @param shards the runs of each shard, oldest first
+ * @param wrappedKey see {@link DataKey}
  */
-public record SavepointRuns(int storeFormatVersion, List<List<SavedRun>> shards) {
+public record SavepointRuns(
+        int storeFormatVersion,
+        List<List<SavedRun>> shards,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String wrappedKey) {
+    static final SavepointRuns NONE = new SavepointRuns(0, List.of(), null);
+
     /**
      * @param id hexadecimal, because many JSON tools round 64-bit numbers
      * @param reclaimedExpiry see {@link RunSummary}; null if nothing is reclaimed
+     * @param object its name in the {@link RunPool}; null for a file beside the manifest
      */
     public record SavedRun(
             String id,
             long fileBytes,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long reclaimedExpiry) {
-        static SavedRun create(long runId, long fileBytes) {
-            return create(runId, fileBytes, Long.MIN_VALUE);
-        }
+            Long reclaimedExpiry,
 
-        static SavedRun create(long runId, long fileBytes, long reclaimedExpiry) {
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String object) {
+        static SavedRun create(RunSummary run, long fileBytes, @Nullable String object) {
             return new SavedRun(
-                    HexFormat.of().toHexDigits(runId),
+                    HexFormat.of().toHexDigits(run.runId()),
                     fileBytes,
-                    reclaimedExpiry == Long.MIN_VALUE ? null : reclaimedExpiry);
+                    run.reclaimedExpiry() == Long.MIN_VALUE ? null : run.reclaimedExpiry(),
+                    object);
         }
 
         long parseId() {
             return HexFormat.fromHexDigitsToLong(id);
         }
+    }
+
+    List<SavedRun> listRuns() {
+        return shards.stream().flatMap(List::stream).toList();
+    }
+
+    /** Returns none for a shard that the savepoint lacks. */
+    Set<Long> listRunIds(int shard) {
+        return shard < shards.size()
+                ? shards.get(shard).stream().map(SavedRun::parseId).collect(Collectors.toSet())
+                : Set.of();
+    }
+
+    SavedRun getRun(int shard, long runId) {
+        return shards.get(shard).stream()
+                .filter(run -> run.parseId() == runId)
+                .findFirst()
+                .orElseThrow();
     }
 
     long[] sumShardBytes() {
@@ -75,12 +101,6 @@ public record SavepointRuns(int storeFormatVersion, List<List<SavedRun>> shards)
             }
         }
         return sizesByFile;
-    }
-
-    void checkFileSizes(Path directory) throws IOException {
-        for (Map.Entry<Path, Long> file : listFiles(directory).entrySet()) {
-            Savepoint.checkFileSize(file.getKey(), file.getValue());
-        }
     }
 
     /** Deletes the run files in {@code directory} that are not among these. */

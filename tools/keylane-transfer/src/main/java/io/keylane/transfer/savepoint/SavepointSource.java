@@ -24,10 +24,10 @@ public final class SavepointSource implements Savepoint, ImportSource {
     private long blockCount;
     private long readBytes;
 
-    SavepointSource(Path directory, SavepointLock lock) throws IOException {
+    SavepointSource(Path directory, SavepointManifest manifest, SavepointLock lock) throws IOException {
         this.lock = lock;
         this.directory = directory;
-        manifest = SavepointManifest.readManifest(directory);
+        this.manifest = manifest;
         progressPrefix = "savepoint " + manifest.computeChecksum() + " ";
         totalBytes = Arrays.stream(manifest.shardFileBytes()).sum();
         for (int shard = 0; shard < getKeyGroupCount(); shard++) {

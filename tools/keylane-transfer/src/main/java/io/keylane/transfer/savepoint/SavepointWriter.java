@@ -4,110 +4,86 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.coordinator.admin.StatusResponse;
-import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
-import io.keylane.transfer.state.CheckpointScanner;
 import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Copies one checkpoint to a directory while the job continues. It reuses the run files of an interrupted command. */
+/** Saves one checkpoint while the job continues. It reuses the runs of an interrupted command. */
 public final class SavepointWriter {
     private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(60);
 
     private final ClusterClient client;
-    private final Path directory;
-    private final @Nullable Path baseDirectory;
+    private final SavepointStorage storage;
+    private final @Nullable SavepointBase base;
     private final @Nullable Path workDirectory;
-    private final AtomicLong downloadedBytes = new AtomicLong();
+    private final AtomicLong copiedBytes = new AtomicLong();
 
     /**
-     * The savepoint shares the unchanged runs of that in {@code baseDirectory}. Each {@link TransferAssistant} of {@code
+     * The savepoint shares the unchanged runs of that in {@code baseStorage}. Each {@link TransferAssistant} of {@code
      * workDirectory} copies some of the shards.
      */
     public SavepointWriter(
-            ClusterClient client, Path directory, @Nullable Path baseDirectory, @Nullable Path workDirectory)
+            ClusterClient client,
+            SavepointStorage storage,
+            @Nullable SavepointStorage baseStorage,
+            @Nullable Path workDirectory)
             throws IOException {
-        if (baseDirectory != null) {
-            Savepoint.open(baseDirectory).close();
-        }
-        this.baseDirectory = baseDirectory;
-        this.workDirectory = workDirectory;
         this.client = client;
-        this.directory = directory;
-        if (Files.isRegularFile(directory)) {
-            throw new StartupException("%s is a file, expected a new or empty directory".formatted(directory));
+        this.storage = storage;
+        this.workDirectory = workDirectory;
+        if (workDirectory != null) {
+            storage.requireDirectory("--work-directory");
         }
-        PrivateFiles.createDirectory(directory);
-        requireNoOtherFiles();
+        base = baseStorage == null ? null : SavepointBase.readBase(baseStorage);
+        if (base != null) {
+            storage.checkBase(base.storage());
+            base.checkEncryption();
+        }
+        storage.prepareCreation();
     }
 
     public SavepointManifest writeSavepoint() throws IOException {
-        try (var unused = SavepointLock.lockForWriting(directory, SavepointLock.DEFAULT_TIMEOUT)) {
-            // The lock's previous holder may have completed a savepoint.
-            requireNoOtherFiles();
-            for (Path file : listFiles()) {
-                if (PrivateFiles.isTemporaryFile(file)) {
-                    Files.delete(file);
-                }
-            }
-            SavepointManifest manifest = PinnedScan.runScan(client, this::copyCheckpoint);
-            manifest.writeManifest(directory);
-            // A paused assistant may have created a file since the first cleanup. The manifest fences all later ones.
-            Objects.requireNonNull(manifest.runs()).deleteOtherFiles(directory);
-            return manifest;
-        }
-    }
-
-    /** Accepts what an interrupted command has left, which does not include a manifest. */
-    private void requireNoOtherFiles() throws IOException {
-        for (Path file : listFiles()) {
-            if (!RunFile.isRunFile(file)
-                    && !PrivateFiles.isTemporaryFile(file)
-                    && !file.endsWith(SavepointLock.FILE_NAME)) {
-                throw new StartupException(
-                        "%s must be a new or empty directory, but it has %s".formatted(directory, file.getFileName()));
-            }
+        try (SavepointUpdate.Creation creation = storage.beginCreation(base)) {
+            return PinnedScan.runScan(client, scanner -> {
+                SavepointManifest manifest = copyCheckpoint(scanner.getCheckpoint(), creation);
+                // An erasure waits for the pin, and then needs the manifest.
+                creation.update().commitManifest(manifest);
+                return manifest;
+            });
+        } catch (SavepointUpdate.ConflictException conflict) {
+            throw new StartupException(String.valueOf(conflict.getMessage()), conflict);
         }
     }
 
     /** Returns the size of what came from the storage nodes. */
-    public long getDownloadedBytes() {
-        return downloadedBytes.get();
+    public long getCopiedBytes() {
+        return copiedBytes.get();
     }
 
-    private SavepointManifest copyCheckpoint(CheckpointScanner scanner) throws IOException {
-
-        PinnedCheckpoint pin = scanner.getCheckpoint();
+    private SavepointManifest copyCheckpoint(PinnedCheckpoint pin, SavepointUpdate.Creation creation)
+            throws IOException {
         String jobName = waitUntilPublished(pin.checkpoint());
-        // Before the first file, because an interrupted savepoint holds state too.
-        new RegisteredSavepoints(client, jobName).registerSavepoint(directory, pin.jobInstanceId(), pin.checkpoint());
-        if (baseDirectory != null) {
-            new BaseRuns(baseDirectory).linkFiles(directory);
-        }
+        // Before the first run, because an interrupted savepoint holds state too.
+        new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
+        creation.transfer().shareBaseRuns();
         long creationEpochMillis = System.currentTimeMillis();
-        SavepointRuns runs = downloadShards(new TransferPlan(
-                        false,
-                        pin.jobId(),
-                        pin.checkpoint(),
-                        pin.placement(),
-                        directory,
-                        baseDirectory,
-                        RunFile.COMPRESSOR_VERSION,
-                        pin.eventTime().getComparisonLimit()))
-                .toSavepointRuns();
-        runs.deleteOtherFiles(directory);
-        // An assistant may have written to a local directory with the same path.
-        runs.checkFileSizes(directory);
+        var plan = new TransferPlan(
+                false,
+                pin.jobId(),
+                pin.checkpoint(),
+                pin.placement(),
+                storage.getAbsoluteAddress(),
+                base == null ? null : base.storage().getAbsoluteAddress(),
+                creation.key().wrappedKey(),
+                RunFile.COMPRESSOR_VERSION,
+                pin.eventTime().getComparisonLimit());
+        SavepointRuns runs = copyShards(plan, creation.transfer()).toSavepointRuns(creation.key());
         return new SavepointManifest(
                 jobName,
                 pin.jobInstanceId(),
@@ -123,14 +99,15 @@ public final class SavepointWriter {
                 pin.formerPartitionCounts());
     }
 
-    private DownloadedShards downloadShards(TransferPlan plan) throws IOException {
-        RunDownloader downloader = new RunDownloader(client.getAccess(), plan, true, downloadedBytes);
+    private DownloadedShards copyShards(TransferPlan plan, RunTransfer transfer) throws IOException {
+        var copier = new ShardCopier(
+                client.getAccess(), plan, base == null ? SavepointRuns.NONE : base.runs(), transfer, copiedBytes);
         if (workDirectory == null) {
-            return downloader.downloadShards(shard -> true);
+            return copier.downloadShards(shard -> true);
         }
         try (TransferGroup group = TransferGroup.createGroup(workDirectory, plan)) {
             DownloadedShards shards =
-                    new SharedDownload(group, plan.placement().getShardCount(), downloader).collectShards();
+                    new SharedDownload(group, plan.placement().getShardCount(), copier).collectShards();
             group.finishTransfer();
             return shards;
         }
@@ -150,12 +127,5 @@ public final class SavepointWriter {
                             .formatted(checkpoint, PUBLICATION_TIMEOUT.toSeconds(), status.reason()));
         }
         return status.job();
-    }
-
-    private List<Path> listFiles() throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            // The root of an ext4 volume is never empty.
-            return files.filter(file -> !file.endsWith("lost+found")).toList();
-        }
     }
 }

@@ -75,6 +75,10 @@ final class ShardFile implements Closeable {
         return directory.resolve(String.format(Locale.ROOT, "shard-%05d.bin", shard));
     }
 
+    static boolean isShardFile(Path file) {
+        return file.getFileName().toString().matches("shard-\\d{5,}\\.bin");
+    }
+
     int getShard() {
         return shard;
     }

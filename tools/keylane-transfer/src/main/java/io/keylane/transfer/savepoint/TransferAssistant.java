@@ -15,9 +15,11 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Carries a part of the bytes of a savepoint or restore that a command on another machine leads. */
 public final class TransferAssistant {
     private final ClusterAccess access;
+    private final SavepointAccess savepointAccess;
     private final AtomicLong copiedBytes = new AtomicLong();
 
-    public TransferAssistant(ClusterAccess access) {
+    public TransferAssistant(ClusterAccess access, SavepointAccess savepointAccess) {
+        this.savepointAccess = savepointAccess;
         this.access = access;
     }
 
@@ -60,22 +62,31 @@ public final class TransferAssistant {
         if (!plan.compressorVersion().equals(RunFile.COMPRESSOR_VERSION)) {
             throw new StartupException("All machines must run the same release: compressor_version=%s, expected %s"
                     .formatted(RunFile.COMPRESSOR_VERSION, plan.compressorVersion()));
-        } else if (!Files.isDirectory(plan.directory())) {
+        } else if (!Files.isDirectory(Path.of(plan.address()))) {
             throw new StartupException(
                     "The savepoint %s must be on a file system that all machines mount at the same path"
-                            .formatted(plan.directory()));
+                            .formatted(plan.address()));
         }
+        Path directory = Path.of(plan.address());
+        var storage = new SavepointDirectory(directory, savepointAccess);
         if (plan.isRestore()) {
             SavepointRuns runs = Objects.requireNonNull(
-                    SavepointManifest.readManifest(plan.directory()).runs());
-            new RestoreScheduler(access, plan, runs, group, copiedBytes)
+                    SavepointManifest.readManifest(storage).runs());
+            new RestoreScheduler(access, plan, new RunSource(storage, runs), group, copiedBytes)
                     .restoreShards(() -> group.readPlan().map(TransferPlan::placement));
-        } else {
-            new SharedDownload(
-                            group,
-                            plan.placement().getShardCount(),
-                            new RunDownloader(access, plan, false, copiedBytes))
-                    .assistLeader();
+            return;
         }
+        Path baseDirectory =
+                Optional.ofNullable(plan.baseAddress()).map(Path::of).orElse(null);
+        SavepointRuns baseRuns = baseDirectory == null
+                ? SavepointRuns.NONE
+                : SavepointBase.readBase(new SavepointDirectory(baseDirectory, savepointAccess))
+                        .runs();
+        var downloader = new RunDownloader(directory, baseDirectory, storage.unwrapKey(plan.wrappedKey()), false);
+        new SharedDownload(
+                        group,
+                        plan.placement().getShardCount(),
+                        new ShardCopier(access, plan, baseRuns, downloader, copiedBytes))
+                .assistLeader();
     }
 }

@@ -57,7 +57,10 @@ final class TransferGroup implements Closeable {
 
     static TransferGroup createGroup(Path workDirectory, TransferPlan plan) throws IOException {
         Path directory = workDirectory.resolve(GROUP_PREFIX + UUID.randomUUID());
-        if (directory.toAbsolutePath().normalize().startsWith(plan.directory().normalize())) {
+        if (directory
+                .toAbsolutePath()
+                .normalize()
+                .startsWith(Path.of(plan.address()).normalize())) {
             throw new StartupException("--work-directory=%s must be outside the savepoint".formatted(workDirectory));
         }
         PrivateFiles.createDirectory(directory);

@@ -6,6 +6,7 @@ import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,8 +24,15 @@ class RestoreSchedulerTest {
             List.of());
 
     private final AtomicLong clockNanos = new AtomicLong();
-    private final RestoreScheduler scheduler =
-            new RestoreScheduler(null, null, null, null, new AtomicLong(), clockNanos::get);
+    private final RestoreScheduler scheduler = new RestoreScheduler(
+            null,
+            null,
+            new RunSource(
+                    new SavepointDirectory(Path.of("savepoint"), SavepointAccess.LOCAL),
+                    new SavepointRuns(1, List.of(List.of()), null)),
+            null,
+            new AtomicLong(),
+            clockNanos::get);
 
     @Test
     void offersShardToOtherReplicasAfterStall() {
@@ -49,7 +57,7 @@ class RestoreSchedulerTest {
         for (int index = 0; index < isRestoredByNode.length; index++) {
             scheduler.handleStatus(
                     "storage-" + index,
-                    new RestoreStatus(1, 0, JobProgress.NONE, new int[isRestoredByNode[index] ? 1 : 0]));
+                    new RestoreStatus(1, 0, JobProgress.NONE, new int[isRestoredByNode[index] ? 1 : 0], 0));
         }
         return scheduler.checkCompletion(PLACEMENT);
     }

@@ -8,6 +8,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.storage.savepoint.SavedRunReader;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
@@ -66,7 +67,7 @@ class RunFileTest {
     private int writeWithInterruptions() throws IOException {
         Path earlierFile = null;
         for (int partIndex = 0; ; partIndex++) {
-            try (RunFileWriter writer = RunFileWriter.create(file, runId, earlierFile)) {
+            try (RunFileWriter writer = RunFileWriter.create(file, runId, DataKey.NONE, earlierFile)) {
                 assertThat(writer.getNextPartIndex()).isEqualTo(partIndex);
                 if (writer.isComplete()) {
                     writer.finishFile();
@@ -85,7 +86,7 @@ class RunFileTest {
 
         assertThat(partCount).isGreaterThan(3);
         for (int partIndex = 0; partIndex < partCount; partIndex++) {
-            try (RunFile reader = RunFile.openForReading(file, runId)) {
+            try (SavedRunReader reader = RunFile.openFile(file, runId, DataKey.NONE)) {
                 assertThat(reader.readPage(partIndex).parts().get(0))
                         .isEqualTo(readPart(partIndex).parts().get(0));
             }
@@ -94,31 +95,32 @@ class RunFileTest {
 
     @Test
     void staysIntactWhenPausedWriterContinuesAfterItsSuccessor() throws IOException {
-        try (RunFileWriter paused = RunFileWriter.create(file, runId, null)) {
+        try (RunFileWriter paused = RunFileWriter.create(file, runId, DataKey.NONE, null)) {
             writeWithInterruptions();
             while (!paused.isComplete()) {
                 paused.appendPage(readPart(paused.getNextPartIndex()));
-                assertThat(RunFile.isIntact(file, runId)).isTrue();
+                assertThat(RunFile.isIntact(file, runId, DataKey.NONE)).isTrue();
             }
             paused.finishFile();
         }
 
-        assertThat(RunFile.isIntact(file, runId)).isTrue();
+        assertThat(RunFile.isIntact(file, runId, DataKey.NONE)).isTrue();
         assertThat(Files.size(file)).isLessThan(snapshot.listRuns().get(0).byteCount() / 2);
     }
 
     @Test
     void fencesPausedAssistantOnceSavepointIsComplete() throws IOException {
-        try (RunFileWriter paused = RunFileWriter.createFenced(file, runId, null)) {
+        try (RunFileWriter paused = RunFileWriter.createFenced(file, runId, DataKey.NONE, null)) {
             Files.createFile(directory.resolve(SavepointManifest.FILE_NAME));
-            new SavepointRuns(1, List.of()).deleteOtherFiles(directory);
+            new SavepointRuns(1, List.of(), null).deleteOtherFiles(directory);
             while (!paused.isComplete()) {
                 paused.appendPage(readPart(paused.getNextPartIndex()));
             }
             assertThatThrownBy(paused::finishFile).isInstanceOf(NoSuchFileException.class);
         }
 
-        assertThatThrownBy(() -> RunFileWriter.createFenced(file, runId, null)).isInstanceOf(NoSuchFileException.class);
+        assertThatThrownBy(() -> RunFileWriter.createFenced(file, runId, DataKey.NONE, null))
+                .isInstanceOf(NoSuchFileException.class);
         assertThat(directory).isDirectoryNotContaining(RunFile::isRunFile);
     }
 
@@ -129,7 +131,7 @@ class RunFileTest {
         Path newFile = newDirectory.resolve(file.getFileName());
         BaseRuns base = new BaseRuns(directory);
 
-        base.copyFile(newFile, runId).finishFile();
+        base.copyFile(newFile, runId, DataKey.NONE).finishFile();
         assertThat(newFile).hasSameBinaryContentAs(file);
         assertThat(Files.isSameFile(newFile, file)).isFalse();
 
@@ -146,7 +148,8 @@ class RunFileTest {
         Path newDirectory = Files.createDirectory(directory.resolve("new"));
         Files.createFile(newDirectory.resolve(SavepointManifest.FILE_NAME));
 
-        assertThatThrownBy(() -> new BaseRuns(directory).copyFile(newDirectory.resolve(file.getFileName()), runId))
+        assertThatThrownBy(() ->
+                        new BaseRuns(directory).copyFile(newDirectory.resolve(file.getFileName()), runId, DataKey.NONE))
                 .isInstanceOf(NoSuchFileException.class);
         assertThat(newDirectory).isDirectoryNotContaining(RunFile::isRunFile);
     }
@@ -157,12 +160,12 @@ class RunFileTest {
 
         writeWithInterruptions();
 
-        assertThat(RunFile.isIntact(file, runId)).isTrue();
+        assertThat(RunFile.isIntact(file, runId, DataKey.NONE)).isTrue();
     }
 
     @Test
     void refusesDamagedPartFromNode() throws IOException {
-        try (RunFileWriter writer = RunFileWriter.create(file, runId, null)) {
+        try (RunFileWriter writer = RunFileWriter.create(file, runId, DataKey.NONE, null)) {
             writer.appendPage(readPart(0));
             RunPage page = readPart(1);
             page.parts().get(0)[100]++;
@@ -181,10 +184,14 @@ class RunFileTest {
             damaged[offset] ^= (byte) 0x80;
             Files.write(file, damaged);
 
-            assertThatThrownBy(() -> RunFile.readPages(file, runId, (page, partIndex) -> {}))
+            assertThatThrownBy(() -> {
+                        try (var reader = RunFile.openFile(file, runId, DataKey.NONE)) {
+                            reader.readPages((page, partIndex) -> {});
+                        }
+                    })
                     .as("offset=%d", offset)
                     .hasMessageStartingWith(file + " is damaged");
-            assertThat(RunFile.isIntact(file, runId)).isFalse();
+            assertThat(RunFile.isIntact(file, runId, DataKey.NONE)).isFalse();
         }
     }
 
@@ -199,12 +206,12 @@ class RunFileTest {
         partialFiles.scanDirectory(directory);
         assertThat(partialFiles.takeLongestFile(file)).matches(RunFile::isPartialFile);
 
-        try (RunFileWriter writer = RunFileWriter.create(file, runId, earlierFile)) {
+        try (RunFileWriter writer = RunFileWriter.create(file, runId, DataKey.NONE, earlierFile)) {
             assertThat(writer.isComplete()).isTrue();
             writer.finishFile();
         }
         Files.write(earlierInode, new byte[(int) Files.size(earlierInode)], StandardOpenOption.WRITE);
 
-        assertThat(RunFile.isIntact(file, runId)).isTrue();
+        assertThat(RunFile.isIntact(file, runId, DataKey.NONE)).isTrue();
     }
 }

@@ -91,7 +91,8 @@ class SavepointEraserTest {
             store.applySegment(0, new ShardPosition(CHECKPOINT, 0), entries.toByteArray());
             try (ShardSnapshot snapshot = store.openSnapshot(0)) {
                 long runId = snapshot.listRuns().get(0).runId();
-                try (var writer = RunFileWriter.create(RunFile.getPath(directory, 0, runId), runId, null)) {
+                try (var writer =
+                        RunFileWriter.create(RunFile.getPath(directory, 0, runId), runId, DataKey.NONE, null)) {
                     while (!writer.isComplete()) {
                         writer.appendPage(
                                 snapshot.readRun(RunQuery.createForParts(0, runId, writer.getNextPartIndex()), 1));
@@ -99,7 +100,9 @@ class SavepointEraserTest {
                     writer.finishFile();
                     writeManifest(new SavepointRuns(
                             store.getRunFormat().version(),
-                            List.of(List.of(SavepointRuns.SavedRun.create(runId, writer.getFileBytes())))));
+                            List.of(List.of(SavepointRuns.SavedRun.create(
+                                    snapshot.listRuns().get(0), writer.getFileBytes(), null))),
+                            null));
                 }
             }
         }
@@ -126,19 +129,22 @@ class SavepointEraserTest {
     @Test
     void distinguishesSharedDirectoryOfAnotherHostFromCopy(@TempDir Path copy) throws IOException {
         SavepointLock.lockForWriting(directory, LOCK_TIMEOUT).close();
-        String directoryId = RegisteredSavepoints.readDirectoryId(directory);
+        String directoryId = openStorage().readDirectoryId();
         for (String name : List.of(SavepointLock.FILE_NAME, SavepointManifest.FILE_NAME)) {
             Files.copy(directory.resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
         }
         eraseKeys(List.of("a"), LOCK_TIMEOUT);
 
-        assertThat(RegisteredSavepoints.isRegisteredDirectory(createRemoteLocation(directory, directoryId)))
+        assertThat(RegisteredSavepoints.isRegisteredStorage(
+                        createRemoteLocation(directory, directoryId), SavepointAccess.LOCAL))
                 .isTrue();
-        assertThat(RegisteredSavepoints.findAccessFailure(createRemoteLocation(copy, directoryId)))
+        assertThat(RegisteredSavepoints.findAccessFailure(
+                        createRemoteLocation(copy, directoryId), SavepointAccess.LOCAL))
                 .isNull();
-        assertThat(RegisteredSavepoints.isRegisteredDirectory(createRemoteLocation(copy, directoryId)))
+        assertThat(RegisteredSavepoints.isRegisteredStorage(
+                        createRemoteLocation(copy, directoryId), SavepointAccess.LOCAL))
                 .isFalse();
-        assertThat(RegisteredSavepoints.isRegisteredDirectory(createRemoteLocation(directory, "")))
+        assertThat(RegisteredSavepoints.isRegisteredStorage(createRemoteLocation(directory, ""), SavepointAccess.LOCAL))
                 .isFalse();
     }
 
@@ -148,7 +154,7 @@ class SavepointEraserTest {
 
     private Set<Integer> eraseKeys(List<String> keys, Duration lockTimeout) throws IOException {
         return SavepointEraser.eraseKeys(
-                directory,
+                openStorage(),
                 graph,
                 "counts",
                 format -> keys.stream().map(format::serializeArgument).toList(),
@@ -168,7 +174,7 @@ class SavepointEraserTest {
                                 schema.mapKeyFormat(),
                                 "other"))
                 .toList();
-        writeManifest(SavepointManifest.readManifest(directory).runs());
+        writeManifest(SavepointManifest.readManifest(openStorage()).runs());
         assertThat(new StateCatalog(schemas).findConflict(StateSchema.describeGraph(graph)))
                 .isNotNull();
 
@@ -188,17 +194,18 @@ class SavepointEraserTest {
                         schema.ttlMillis(),
                         true))
                 .toList();
-        SavepointRuns earlierRuns = SavepointManifest.readManifest(directory).runs();
+        SavepointRuns earlierRuns =
+                SavepointManifest.readManifest(openStorage()).runs();
         writeManifest(earlierRuns);
         Function<ValueJson<?>, List<byte[]>> keySerializer = format -> List.of(format.serializeArgument("a"));
 
-        assertThat(SavepointEraser.eraseKeys(directory, graph, "counts", keySerializer, LOCK_TIMEOUT))
+        assertThat(SavepointEraser.eraseKeys(openStorage(), graph, "counts", keySerializer, LOCK_TIMEOUT))
                 .isEmpty();
-        assertThat(SavepointEraser.eraseKeys(directory, graph, "removed", keySerializer, LOCK_TIMEOUT))
+        assertThat(SavepointEraser.eraseKeys(openStorage(), graph, "removed", keySerializer, LOCK_TIMEOUT))
                 .containsExactly(0);
 
         assertThat(earlierRuns.listFiles(directory).keySet()).noneMatch(Files::exists);
-        assertThat(SavepointEraser.eraseKeys(directory, graph, "removed", keySerializer, LOCK_TIMEOUT))
+        assertThat(SavepointEraser.eraseKeys(openStorage(), graph, "removed", keySerializer, LOCK_TIMEOUT))
                 .isEmpty();
     }
 
@@ -207,10 +214,10 @@ class SavepointEraserTest {
         schemas = new ArrayList<>(schemas);
         schemas.add(new StateSchema(
                 "other", "", StateSchema.Kind.TIMERS, schemas.get(0).keyFormat(), "", ""));
-        writeManifest(SavepointManifest.readManifest(directory).runs());
+        writeManifest(SavepointManifest.readManifest(openStorage()).runs());
 
         assertThat(SavepointEraser.eraseKeys(
-                        directory, graph, "other", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
+                        openStorage(), graph, "other", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
                 .isEmpty();
         assertThat(eraseKeys(List.of("a"), LOCK_TIMEOUT)).containsExactly(0);
     }
@@ -218,7 +225,7 @@ class SavepointEraserTest {
     @Test
     void matchesNothingInSavepointThatPrecedesOperator() throws IOException {
         assertThat(SavepointEraser.eraseKeys(
-                        directory, graph, "later", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
+                        openStorage(), graph, "later", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
                 .isEmpty();
     }
 
@@ -231,7 +238,7 @@ class SavepointEraserTest {
                         .toList(),
                 3);
 
-        try (Savepoint savepoint = Savepoint.open(directory)) {
+        try (Savepoint savepoint = Savepoint.open(openStorage())) {
             savepoint.verifyBlocks();
         }
         assertThat(eraseKeys(KEYS, LOCK_TIMEOUT)).containsExactly(KEYS.indexOf("kept"));
@@ -240,7 +247,7 @@ class SavepointEraserTest {
     @Test
     void changesNothingWhileAnotherCommandReadsTheSavepoint() throws IOException {
         Files.createFile(directory.resolve(SavepointLock.FILE_NAME));
-        try (Savepoint savepoint = Savepoint.open(directory)) {
+        try (Savepoint savepoint = Savepoint.open(openStorage())) {
             assertThatThrownBy(() -> eraseKeys(KEYS, Duration.ZERO)).hasMessageStartingWith("Another command has used");
             savepoint.verifyBlocks();
         }
@@ -250,10 +257,15 @@ class SavepointEraserTest {
     @Test
     void acceptsDirectoryOfCommandThatWasKilledWhileWritingItsManifest() throws IOException {
         Files.createFile(directory.resolve(SavepointLock.FILE_NAME));
-        assertThatThrownBy(() -> new SavepointWriter(null, directory, null, null))
+        assertThatThrownBy(() -> new SavepointWriter(null, openStorage(), null, null))
                 .hasMessageEndingWith("manifest.json");
         Files.move(directory.resolve(SavepointManifest.FILE_NAME), directory.resolve(".123456789.tmp"));
 
-        assertThatCode(() -> new SavepointWriter(null, directory, null, null)).doesNotThrowAnyException();
+        assertThatCode(() -> new SavepointWriter(null, openStorage(), null, null))
+                .doesNotThrowAnyException();
+    }
+
+    private SavepointStorage openStorage() {
+        return new SavepointDirectory(directory, SavepointAccess.LOCAL);
     }
 }

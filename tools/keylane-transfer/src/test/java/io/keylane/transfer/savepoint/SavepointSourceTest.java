@@ -73,7 +73,7 @@ class SavepointSourceTest {
     }
 
     private void verifySavepoint() throws IOException {
-        try (var source = (SavepointSource) Savepoint.open(directory)) {
+        try (var source = (SavepointSource) Savepoint.open(new SavepointDirectory(directory, SavepointAccess.LOCAL))) {
             source.verifyBlocks();
         }
     }
@@ -83,7 +83,8 @@ class SavepointSourceTest {
         Map<Integer, List<Integer>> blocksByShard = new HashMap<>();
         int batchCount = 0;
         for (String progress = ""; progress != null; batchCount++) {
-            try (var source = (SavepointSource) Savepoint.open(directory)) {
+            try (var source =
+                    (SavepointSource) Savepoint.open(new SavepointDirectory(directory, SavepointAccess.LOCAL))) {
                 assertThat(source.seekProgress("savepoint 1 1", SHARD_COUNT)).isFalse();
                 assertThat(source.seekProgress(progress, SHARD_COUNT)).isTrue();
                 ImportSource.Batch batch = source.readBatch();

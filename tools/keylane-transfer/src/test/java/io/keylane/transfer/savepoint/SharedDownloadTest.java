@@ -34,7 +34,8 @@ class SharedDownloadTest {
                         1,
                         new CheckpointId(1, 2),
                         placement,
-                        directory.resolve("savepoint"),
+                        directory.resolve("savepoint").toString(),
+                        null,
                         null,
                         RunFile.COMPRESSOR_VERSION,
                         Long.MIN_VALUE));
@@ -44,7 +45,8 @@ class SharedDownloadTest {
         Map<Integer, List<SavepointRuns.SavedRun>> runsByShard = new HashMap<>();
         for (int shard = 0; shard < endShard; shard++) {
             if (claims.tryClaimShard(shard)) {
-                runsByShard.put(shard, List.of(SavepointRuns.SavedRun.create(shard, endShard)));
+                runsByShard.put(
+                        shard, List.of(new SavepointRuns.SavedRun(Integer.toHexString(shard), endShard, null, null)));
             }
         }
         return new DownloadedShards(1, runsByShard);
@@ -68,7 +70,7 @@ class SharedDownloadTest {
 
             SavepointRuns runs = new SharedDownload(leader, SHARD_COUNT, claims -> claimShards(claims, SHARD_COUNT))
                     .collectShards()
-                    .toSavepointRuns();
+                    .toSavepointRuns(DataKey.NONE);
 
             assertThat(runs.sumShardBytes()).containsExactly(2, 2, 6, 6, 6, 6);
         }
@@ -81,7 +83,8 @@ class SharedDownloadTest {
             TransferGroup leader = createGroup(directory);
             try (TransferGroup assistant =
                     TransferGroup.joinGroup(directory, Optional.empty()).orElseThrow()) {
-                assertThat(assistant.readPlan().orElseThrow().directory()).isEqualTo(directory.resolve("savepoint"));
+                assertThat(assistant.readPlan().orElseThrow().address())
+                        .isEqualTo(directory.resolve("savepoint").toString());
                 assertThat(assistant.listLiveMembers()).hasSize(2).isEqualTo(leader.listLiveMembers());
                 if (isSuccess) {
                     leader.finishTransfer();
@@ -103,7 +106,8 @@ class SharedDownloadTest {
     @Test
     void endsAssistantWhenRepeatedCommandHasSucceededBeforeItNoticesTheFailure() throws Exception {
         Files.createDirectory(directory.resolve("savepoint"));
-        FutureTask<Long> assistant = new FutureTask<>(() -> new TransferAssistant(null).assistTransfer(directory));
+        FutureTask<Long> assistant =
+                new FutureTask<>(() -> new TransferAssistant(null, SavepointAccess.LOCAL).assistTransfer(directory));
         Thread thread = new Thread(assistant);
         try (TransferGroup failed = createGroup(directory)) {
             thread.start();

@@ -1,0 +1,236 @@
+package io.keylane.s3;
+
+import io.keylane.storage.object.ObjectName;
+import io.keylane.storage.object.ObjectStore;
+import io.keylane.storage.object.ObjectStore.MultipartUpload;
+import io.keylane.storage.object.ObjectStore.VersionedContent;
+import io.keylane.storage.object.ObjectStoreException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** An {@link ObjectStore} on the S3 API. */
+record S3Store(S3Client client, String serverName) implements ObjectStore {
+    private static final String CONTENT_TYPE = "application/octet-stream";
+    private static final String NO_SUCH_KEY = "NoSuchKey";
+
+    @Override
+    public String getServerName() {
+        return serverName;
+    }
+
+    @Override
+    public @Nullable VersionedContent readObject(ObjectName name) throws IOException {
+        return trySendRequest(
+                        "read",
+                        name,
+                        Set.of(NO_SUCH_KEY),
+                        () -> client.getObjectAsBytes(
+                                request -> request.bucket(name.bucket()).key(name.key())))
+                .map(content -> new VersionedContent(
+                        content.asByteArrayUnsafe(), content.response().eTag()))
+                .orElse(null);
+    }
+
+    @Override
+    public byte[] readRange(ObjectName name, long offset, int length) throws IOException {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        return trySendRequest("read", name, Set.of("InvalidRange"), () -> client.getObjectAsBytes(request ->
+                                request.bucket(name.bucket()).key(name.key()).range(range))
+                        .asByteArrayUnsafe())
+                .orElse(new byte[0]);
+    }
+
+    @Override
+    public void writeObject(ObjectName name, List<byte[]> chunks) throws IOException {
+        String checksum = Md5Utils.md5AsBase64(openStream(chunks));
+        sendRequest(
+                "write",
+                name,
+                () -> client.putObject(
+                        request -> request.bucket(name.bucket()).key(name.key()).contentMD5(checksum),
+                        createBody(chunks)));
+    }
+
+    @Override
+    public boolean tryReplaceObject(ObjectName name, @Nullable String expectedVersion, byte[] bytes)
+            throws IOException {
+        Optional<?> response = trySendRequest(
+                "write",
+                name,
+                Set.of("PreconditionFailed", "ConditionalRequestConflict", NO_SUCH_KEY),
+                () -> client.putObject(
+                        request -> request.bucket(name.bucket())
+                                .key(name.key())
+                                .contentMD5(Md5Utils.md5AsBase64(bytes))
+                                .ifMatch(expectedVersion)
+                                .ifNoneMatch(expectedVersion == null ? "*" : null),
+                        createBody(List.of(bytes))));
+        if (response.isPresent()) {
+            return true;
+        }
+        // A request that is repeated after a lost response conflicts with itself.
+        VersionedContent current = readObject(name);
+        return current != null && Arrays.equals(current.bytes(), bytes);
+    }
+
+    @Override
+    public void deleteObject(ObjectName name) throws IOException {
+        trySendRequest(
+                "delete",
+                name,
+                Set.of(NO_SUCH_KEY),
+                () -> client.deleteObject(
+                        request -> request.bucket(name.bucket()).key(name.key())));
+    }
+
+    @Override
+    public Map<String, Long> listObjects(ObjectName directory, String namePrefix) throws IOException {
+        String prefix = directory.getChildPrefix();
+        return sendRequest("list", directory, () -> {
+            Map<String, Long> sizesByName = new TreeMap<>();
+            client
+                    .listObjectsV2Paginator(
+                            request -> request.bucket(directory.bucket()).prefix(prefix + namePrefix))
+                    .contents()
+                    .stream()
+                    // Consoles create such an object for an empty directory.
+                    .filter(object -> !object.key().endsWith("/"))
+                    .forEach(object -> sizesByName.put(object.key().substring(prefix.length()), object.size()));
+            return sizesByName;
+        });
+    }
+
+    @Override
+    public List<String> listDirectories(ObjectName directory) throws IOException {
+        String prefix = directory.getChildPrefix();
+        return sendRequest("list", directory, () -> client
+                .listObjectsV2Paginator(request ->
+                        request.bucket(directory.bucket()).prefix(prefix).delimiter("/"))
+                .commonPrefixes()
+                .stream()
+                .map(child ->
+                        child.prefix().substring(prefix.length(), child.prefix().length() - 1))
+                .toList());
+    }
+
+    @Override
+    public MultipartUpload startUpload(ObjectName name) throws IOException {
+        return new MultipartUpload(name, sendRequest("write", name, () -> client.createMultipartUpload(
+                        request -> request.bucket(name.bucket()).key(name.key()).contentType(CONTENT_TYPE))
+                .uploadId()));
+    }
+
+    @Override
+    public String uploadPart(MultipartUpload upload, int partNumber, List<byte[]> chunks) throws IOException {
+        ObjectName name = upload.name();
+        String checksum = Md5Utils.md5AsBase64(openStream(chunks));
+        return sendRequest("write", name, () -> client.uploadPart(
+                        request -> request.bucket(name.bucket())
+                                .key(name.key())
+                                .uploadId(upload.id())
+                                .partNumber(partNumber)
+                                .contentMD5(checksum),
+                        createBody(chunks))
+                .eTag());
+    }
+
+    @Override
+    public void completeUpload(MultipartUpload upload, List<String> partTags) throws IOException {
+        ObjectName name = upload.name();
+        List<CompletedPart> parts = IntStream.range(0, partTags.size())
+                .mapToObj(index -> CompletedPart.builder()
+                        .partNumber(index + 1)
+                        .eTag(partTags.get(index))
+                        .build())
+                .toList();
+        sendRequest(
+                "write",
+                name,
+                () -> client.completeMultipartUpload(request -> request.bucket(name.bucket())
+                        .key(name.key())
+                        .uploadId(upload.id())
+                        .multipartUpload(content -> content.parts(parts))));
+    }
+
+    @Override
+    public void abortUpload(MultipartUpload upload) throws IOException {
+        ObjectName name = upload.name();
+        trySendRequest(
+                "abort the upload of",
+                name,
+                Set.of("NoSuchUpload"),
+                () -> client.abortMultipartUpload(
+                        request -> request.bucket(name.bucket()).key(name.key()).uploadId(upload.id())));
+    }
+
+    @Override
+    public List<MultipartUpload> listUploads(ObjectName directory) throws IOException {
+        return sendRequest("list the uploads in", directory, () -> client
+                .listMultipartUploadsPaginator(
+                        request -> request.bucket(directory.bucket()).prefix(directory.getChildPrefix()))
+                .uploads()
+                .stream()
+                .map(upload -> new MultipartUpload(new ObjectName(directory.bucket(), upload.key()), upload.uploadId()))
+                .toList());
+    }
+
+    private static RequestBody createBody(List<byte[]> chunks) {
+        return RequestBody.fromContentProvider(
+                () -> openStream(chunks),
+                chunks.stream().mapToLong(chunk -> chunk.length).sum(),
+                CONTENT_TYPE);
+    }
+
+    private static InputStream openStream(List<byte[]> chunks) {
+        return new SequenceInputStream(Collections.enumeration(
+                chunks.stream().map(ByteArrayInputStream::new).toList()));
+    }
+
+    private <T> T sendRequest(String action, ObjectName name, Supplier<T> request) throws IOException {
+        return trySendRequest(action, name, Set.of(), request).orElseThrow();
+    }
+
+    /** Returns no response if the server answers with one of {@code expectedErrorCodes}. */
+    private <T> Optional<T> trySendRequest(
+            String action, ObjectName name, Set<String> expectedErrorCodes, Supplier<T> request) throws IOException {
+        String cause;
+        try {
+            return Optional.of(request.get());
+        } catch (S3Exception exception) {
+            AwsErrorDetails error = exception.awsErrorDetails();
+            String errorCode = Objects.requireNonNullElse(error.errorCode(), "");
+            if (expectedErrorCodes.contains(errorCode)) {
+                return Optional.empty();
+            }
+            cause = "status=%d %s%s"
+                    .formatted(
+                            exception.statusCode(),
+                            errorCode,
+                            error.errorMessage() == null ? "" : ": " + error.errorMessage());
+        } catch (SdkException | UncheckedIOException exception) {
+            cause = exception.getMessage();
+        }
+        throw new ObjectStoreException("Cannot %s %s on %s: %s".formatted(action, name, serverName, cause));
+    }
+}

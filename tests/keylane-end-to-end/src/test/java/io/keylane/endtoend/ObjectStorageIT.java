@@ -1,0 +1,166 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.s3server.LocalS3Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Savepoints on an S3 server on loopback. */
+class ObjectStorageIT extends AccountClusterFixture {
+    /** Each shard then has a run that needs a multipart upload. */
+    private static final int RECORD_COUNT = 40_000;
+
+    private static final String PARENT = "s3://" + LocalS3Server.BUCKET + "/all jobs+1";
+    private static final String FIRST = PARENT + "/first";
+    private static final String SECOND = PARENT + "/second";
+
+    private LocalS3Server server;
+    private List<?> keyOption;
+
+    @BeforeEach
+    void startProcesses() throws Exception {
+        server = new LocalS3Server(directory.resolveSibling("server"), Keylane.findFreePorts());
+        environment.putAll(server.getEnvironment());
+        keyOption = createKeyOption("key");
+        // With these settings, no start of a node can fall back to the client's default endpoint, region or
+        // credentials.
+        runCommand(
+                        "cluster start",
+                        List.of("--job", BulkJob.NAME, "--class-path", getTestClasses()),
+                        List.of("--base-port", Keylane.findFreePorts(), "--workers", 1),
+                        server.createSettings().stream()
+                                .map(setting -> List.of("--set", setting))
+                                .toList(),
+                        List.of("--set", "job.key-groups=3", "--", RECORD_COUNT))
+                .requireSuccess();
+        Keylane.waitUntil(
+                "the input is committed", () -> Keylane.getCommittedCount(List.of("--dir", directory)) == RECORD_COUNT);
+    }
+
+    @AfterEach
+    void stopServer() throws Exception {
+        server.stopServer();
+    }
+
+    @Test
+    void restoresEncryptedIncrementAfterFaultsAndDeletionOfItsBase() throws IOException {
+        Set<String> expectedEntries = exportEntries();
+        saveWithFaults();
+        runCommand("savepoint verify", keyOption, FIRST).requireSuccess();
+
+        runCommand("savepoint create", "--base", FIRST, SECOND).requireFailure("is encrypted");
+        assertThat(runCommand("savepoint create", keyOption, "--base", FIRST, SECOND)
+                        .requireSuccess()
+                        .output())
+                .contains("Copied 0 bytes");
+        runCommand("cluster start-node", "storage-0").requireSuccess();
+        runCommand("savepoint delete", FIRST).requireSuccess();
+        runCommand("savepoint restore", "--replace", createKeyOption("other-key"), SECOND)
+                .requireFailure("encrypted with another key");
+
+        long savedBytes =
+                listRuns().stream().mapToLong(file -> file.toFile().length()).sum();
+        server.takeSentBytes();
+        runCommand("savepoint restore", "--replace", keyOption, SECOND).requireSuccess();
+        assertThat((double) server.takeSentBytes() / (double) savedBytes).isBetween(1.0, 3.01);
+        assertThat(exportEntries().equals(expectedEntries)).isTrue();
+
+        List<Path> runsBeforeErasure = listRuns();
+        assertThat(runCommand("state erase", keyOption, BulkJob.OPERATOR, 7)
+                        .requireSuccess()
+                        .output())
+                .contains("Erased 1 keys from " + SECOND);
+        assertThat(runsBeforeErasure).anyMatch(Files::notExists);
+        runCommand("savepoint restore", "--replace", keyOption, SECOND).requireSuccess();
+        assertThat(exportEntries().size()).isEqualTo(RECORD_COUNT - 1);
+
+        refuseDamagedRun();
+        runCommand("savepoint delete", SECOND).requireSuccess();
+        assertThat(server.listFiles("")).isEmpty();
+        assertThat(runCommand("savepoint list").requireSuccess().output()).isEmpty();
+    }
+
+    /** Leaves {@link #FIRST} complete, and storage-0 dead. */
+    private void saveWithFaults() {
+        environment.put("AWS_SECRET_ACCESS_KEY", "wrong-secret");
+        ProcessBuilder withoutSettings = Keylane.prepareCommand("savepoint", "verify", FIRST);
+        withoutSettings.environment().putAll(environment);
+        Keylane.runProcess(withoutSettings).requireFailure("status=403", FIRST);
+        environment.putAll(server.getEnvironment());
+
+        AtomicInteger writeCount = new AtomicInteger();
+        server.setHook((key, isWrite) -> {
+            if (isWrite && writeCount.incrementAndGet() > 3) {
+                throw LocalS3Server.createError(403, "QuotaExceeded");
+            }
+        });
+        requireError(runCommand("savepoint create", keyOption, FIRST), "QuotaExceeded");
+        runCommand("savepoint verify", keyOption, FIRST).requireFailure("not a complete savepoint");
+
+        writeCount.set(0);
+        server.setHook((key, isWrite) -> {
+            int count = key.endsWith(".run") ? writeCount.incrementAndGet() : 0;
+            if (count == 1) {
+                cluster.killNode("storage-0");
+            } else if (count % 3 == 2) {
+                throw LocalS3Server.createError(503, "SlowDown");
+            }
+        });
+        runCommand("savepoint create", keyOption, FIRST).requireSuccess();
+        server.setHook((key, isWrite) -> {});
+    }
+
+    private void refuseDamagedRun() throws IOException {
+        Path run = listRuns().get(0);
+        byte[] bytes = Files.readAllBytes(run);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(run, bytes);
+        requireError(runCommand("savepoint verify", keyOption, SECOND), run.getFileName() + " is damaged");
+        requireError(
+                runCommand("savepoint restore", "--replace", keyOption, SECOND), run.getFileName() + " is damaged");
+        Files.write(run, Arrays.copyOf(bytes, bytes.length - 1));
+        requireError(runCommand("savepoint verify", keyOption, SECOND), run.getFileName() + " must be an object of");
+    }
+
+    /** Progress lines may precede the error. */
+    private static void requireError(Keylane.Result result, String expectedText) {
+        assertThat(result.errors()).contains(expectedText).doesNotContain("\tat ", LocalS3Server.SECRET_KEY);
+        assertThat(result.exitCode()).isOne();
+    }
+
+    private List<Path> listRuns() throws IOException {
+        return server.listFiles("").stream()
+                .filter(file -> file.toString().endsWith(".run"))
+                .toList();
+    }
+
+    private Set<String> exportEntries() {
+        return runCommand("state export")
+                .requireSuccess()
+                .output()
+                .lines()
+                .skip(1)
+                .collect(Collectors.toSet());
+    }
+
+    private List<?> createKeyOption(String fileName) throws IOException {
+        byte[] key = new byte[32];
+        new SecureRandom().nextBytes(key);
+        return List.of(
+                "--encryption-key",
+                Files.writeString(
+                        directory.resolveSibling(fileName), Base64.getEncoder().encodeToString(key) + "\r\n"));
+    }
+}

@@ -1,0 +1,5 @@
+/** An S3 server for tests and benchmarks. */
+@NullMarked
+package io.keylane.s3server;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,23 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Moves runs from the storage nodes into one kind of {@link SavepointStorage}. Many threads call {@link #saveRun} at once. */
+interface RunTransfer {
+    int getStreamCount(int nodeCount);
+
+    /** Only the command that began the creation calls this, once the savepoint is registered. */
+    default void shareBaseRuns() throws IOException {}
+
+    default void beginShards() throws IOException {}
+
+    /** Skips a run that the savepoint has already. Returns null if {@code replica} cannot provide it. */
+    @Nullable
+    SavedRun saveRun(PinnedReplica replica, RunSummary run) throws IOException;
+
+    /** Makes the saved runs durable. */
+    default void finishShards() throws IOException {}
+}

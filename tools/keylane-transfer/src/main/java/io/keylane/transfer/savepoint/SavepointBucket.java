@@ -1,0 +1,197 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.node.StartupException;
+import io.keylane.storage.object.ObjectName;
+import io.keylane.storage.object.ObjectPrefetcher;
+import io.keylane.storage.object.ObjectStore;
+import io.keylane.storage.object.ObjectStore.VersionedContent;
+import io.keylane.storage.savepoint.RunCodec;
+import io.keylane.storage.savepoint.SavedRunReader;
+import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A savepoint in object storage. Its prefix has the manifest and the references to its runs in a {@link RunPool}. */
+final class SavepointBucket extends SavepointStorage {
+    private final ObjectName prefix;
+
+    SavepointBucket(ObjectName prefix, SavepointAccess access) {
+        super(access);
+        this.prefix = prefix;
+    }
+
+    ObjectName getPrefix() {
+        return prefix;
+    }
+
+    ObjectName getManifestName() {
+        return prefix.resolveChild(SavepointManifest.FILE_NAME);
+    }
+
+    ObjectStore getStore() throws IOException {
+        return access.objectStore().getStore();
+    }
+
+    RunPool getPool() throws IOException {
+        if (prefix.key().isEmpty() || List.of(prefix.key().split("/", -1)).contains(RunPool.DIRECTORY_NAME)) {
+            throw new StartupException("%s cannot be a savepoint: expected s3://BUCKET/PREFIX, without the name %s"
+                    .formatted(prefix, RunPool.DIRECTORY_NAME));
+        }
+        return new RunPool(getStore(), prefix.getParent());
+    }
+
+    /** A directory that was copied to the bucket has its runs beside the manifest. */
+    ObjectName getRunName(int shard, SavedRun run) throws IOException {
+        String object = run.object();
+        return object == null
+                ? prefix.resolveChild(RunFile.getName(shard, run.parseId()))
+                : getPool().getDirectory().resolveChild(object);
+    }
+
+    @Override
+    public SavepointAddress getCanonicalAddress() {
+        return new SavepointAddress(prefix.toString());
+    }
+
+    @Override
+    String getAbsoluteAddress() {
+        return prefix.toString();
+    }
+
+    @Override
+    String getHostName() throws IOException {
+        return getStore().getServerName();
+    }
+
+    @Override
+    String readDirectoryId() {
+        return "";
+    }
+
+    @Override
+    boolean isMissing() throws IOException {
+        return listNames().isEmpty() && !getPool().hasGarbage();
+    }
+
+    @Override
+    List<String> listChildNames() throws IOException {
+        return getStore().listDirectories(prefix);
+    }
+
+    @Override
+    SavepointStorage resolveChild(String name) {
+        return new SavepointBucket(prefix.resolveChild(name), access);
+    }
+
+    @Override
+    byte @Nullable [] readManifestBytes() throws IOException {
+        VersionedContent manifest = getStore().readObject(getManifestName());
+        return manifest == null ? null : manifest.bytes();
+    }
+
+    /** Locks nothing. A reader that an erasure or deletion overtakes fails on a missing object. */
+    @Override
+    SavepointLock lockForReading(Duration timeout) {
+        return SavepointLock.NONE;
+    }
+
+    @Override
+    SavedRunReader openRun(int shard, SavedRun run, DataKey key) throws IOException {
+        ObjectName name = getRunName(shard, run);
+        var prefetcher = new ObjectPrefetcher(access.objectStore());
+        prefetcher.setSequence(Map.of(name, run.fileBytes()));
+        return new SavedRunReader(
+                name.toString(), prefetcher.openObject(name), new RunCodec(run.parseId(), key.bytes()));
+    }
+
+    @Override
+    void checkRunSizes(SavepointRuns runs) throws IOException {
+        Map<ObjectName, Long> sizesByObject = new HashMap<>();
+        for (ObjectName directory : List.of(prefix, getPool().getDirectory())) {
+            getStore()
+                    .listObjects(directory, "")
+                    .forEach((name, size) -> sizesByObject.put(directory.resolveChild(name), size));
+        }
+        for (int shard = 0; shard < runs.shards().size(); shard++) {
+            for (SavedRun run : runs.shards().get(shard)) {
+                ObjectName name = getRunName(shard, run);
+                Long size = sizesByObject.get(name);
+                if (size == null || size != run.fileBytes()) {
+                    throw new StartupException("%s must be an object of %d bytes, but on %s it %s"
+                            .formatted(
+                                    name, run.fileBytes(), getHostName(), size == null ? "is missing" : "has " + size));
+                }
+            }
+        }
+    }
+
+    @Override
+    void prepareCreation() throws IOException {
+        getPool();
+        for (String name : listNames()) {
+            if (!RunPool.isReferencesName(name)) {
+                throw new StartupException("%s must be a new or empty prefix, but it has %s".formatted(prefix, name));
+            }
+        }
+    }
+
+    @Override
+    SavepointUpdate.Creation beginCreation(@Nullable SavepointBase base) throws IOException {
+        return new BucketUpdate(this, true).beginCreation(base);
+    }
+
+    @Override
+    SavepointUpdate beginUpdate(Duration lockTimeout) throws IOException {
+        return new BucketUpdate(this, false);
+    }
+
+    @Override
+    void checkBase(SavepointStorage base) {
+        if (!(base instanceof SavepointBucket bucket
+                && bucket.prefix.getParent().equals(prefix.getParent()))) {
+            throw new StartupException(
+                    "The base %s must be directly in %s, as the new savepoint is, because only those share their runs"
+                            .formatted(base, prefix.getParent()));
+        }
+    }
+
+    @Override
+    Path requireDirectory(String feature) {
+        throw new StartupException("%s needs a directory, but %s is in object storage".formatted(feature, prefix));
+    }
+
+    @Override
+    public void deleteSavepoint() throws IOException {
+        RunPool pool = getPool();
+        Set<String> names = listNames();
+        for (String name : names) {
+            if (!RunPool.isReferencesName(name)
+                    && !RunFile.isRunName(name)
+                    && !name.equals(SavepointManifest.FILE_NAME)
+                    && !name.equals(SavepointLock.FILE_NAME)) {
+                throw new StartupException(
+                        "Nothing was deleted: %s has %s, which belongs to no savepoint".formatted(prefix, name));
+            }
+        }
+        getStore().deleteObject(getManifestName());
+        for (String name : names) {
+            getStore().deleteObject(prefix.resolveChild(name));
+        }
+        pool.collectGarbage();
+    }
+
+    Set<String> listNames() throws IOException {
+        return getStore().listObjects(prefix, "").keySet();
+    }
+
+    @Override
+    public String toString() {
+        return prefix.toString();
+    }
+}

@@ -1,0 +1,157 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.ProgressReporter;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
+import io.keylane.transfer.session.Futures;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** Saves the shards of a pinned checkpoint from all storage nodes at once, each from a replica that another one confirms. */
+final class ShardCopier implements SharedDownload.Downloader {
+    private static final int STREAMS_PER_CONNECTION = 3;
+
+    /** Each connection has one thread for the network and TLS. */
+    private static final int MAX_CONNECTION_COUNT =
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+
+    private final ClusterAccess access;
+    private final TransferPlan plan;
+    private final SavepointRuns baseRuns;
+    private final RunTransfer transfer;
+    private final AtomicLong copiedBytes;
+    private final ProgressReporter progress;
+    private final Set<String> unreachableNodes = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, List<SavedRun>> runsByShard = new ConcurrentSkipListMap<>();
+    private final AtomicInteger formatVersion = new AtomicInteger();
+
+    /** A shard that another machine has claimed counts as finished. */
+    private final double[] finishedFractionsByShard;
+
+    /** @param copiedBytes counts what the storage nodes read for the savepoint */
+    ShardCopier(
+            ClusterAccess access,
+            TransferPlan plan,
+            SavepointRuns baseRuns,
+            RunTransfer transfer,
+            AtomicLong copiedBytes) {
+        this.access = access;
+        this.plan = plan;
+        this.baseRuns = baseRuns;
+        this.transfer = transfer;
+        this.copiedBytes = copiedBytes;
+        progress = new ProgressReporter("Copying checkpoint " + plan.checkpoint());
+        finishedFractionsByShard = new double[plan.placement().getShardCount()];
+    }
+
+    @Override
+    public DownloadedShards downloadShards(SharedDownload.Claims claims) throws IOException {
+        Queue<Integer> shards = new ConcurrentLinkedQueue<>(interleaveShards());
+        transfer.beginShards();
+        List<BackupConnection> connections = new ArrayList<>();
+        try {
+            List<Futures.Task> streams = new ArrayList<>();
+            while (streams.size()
+                    < transfer.getStreamCount(plan.placement().nodes().size())) {
+                int connectionIndex = streams.size() / STREAMS_PER_CONNECTION % MAX_CONNECTION_COUNT;
+                if (connectionIndex == connections.size()) {
+                    connections.add(new BackupConnection(access, plan.placement(), unreachableNodes));
+                }
+                BackupConnection connection = connections.get(connectionIndex);
+                streams.add(() -> {
+                    for (Integer shard = shards.poll(); shard != null; shard = shards.poll()) {
+                        if (claims.tryClaimShard(shard)) {
+                            copyShard(connection, shard);
+                        }
+                        recordProgress(shard, 1, 0);
+                    }
+                });
+            }
+            Futures.runTasks(streams, streams.size());
+        } finally {
+            connections.forEach(BackupConnection::close);
+        }
+        transfer.finishShards();
+        return new DownloadedShards(formatVersion.get(), Map.copyOf(runsByShard));
+    }
+
+    /** Returns the shards of all first replicas in turn, so that all nodes send at once. */
+    private List<Integer> interleaveShards() {
+        Map<String, Integer> countsByNode = new TreeMap<>();
+        int[] turns = new int[plan.placement().getShardCount()];
+        Arrays.setAll(turns, shard -> countsByNode.merge(getReplicaName(shard, 0), 1, Integer::sum));
+        return IntStream.range(0, turns.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(shard -> turns[shard]))
+                .toList();
+    }
+
+    private String getReplicaName(int shard, int replicaIndex) {
+        return plan.placement()
+                .nodes()
+                .get(plan.placement().getReplica(shard, replicaIndex))
+                .name();
+    }
+
+    /** The replicas' newest runs differ, so each savepoint prefers the same one. */
+    private void copyShard(BackupConnection connection, int shard) throws IOException {
+        AtomicLong shardBytes = new AtomicLong();
+        LongConsumer progressListener = byteCount ->
+                recordProgress(shard, (double) byteCount / (double) Math.max(1, shardBytes.get()), byteCount);
+        List<PinnedReplica> replicas = IntStream.range(0, Placement.REPLICA_COUNT)
+                .<PinnedReplica>mapToObj(index ->
+                        new RemoteReplica(connection, plan, getReplicaName(shard, index), shard, progressListener))
+                .toList();
+        var sources = new ShardSources(replicas, baseRuns.listRunIds(shard));
+        for (PinnedReplica replica : replicas) {
+            if (sources.isSource(replica)) {
+                PinnedReplica.RunListing listing = replica.listRuns().orElseThrow();
+                shardBytes.set(
+                        listing.runs().stream().mapToLong(RunSummary::byteCount).sum());
+                if (tryCopyShard(replica, listing)) {
+                    return;
+                }
+            }
+        }
+        throw new ClusterUnavailableException(
+                "No storage node served shard=%d of checkpoint %s".formatted(shard, plan.checkpoint()));
+    }
+
+    private boolean tryCopyShard(PinnedReplica replica, PinnedReplica.RunListing listing) throws IOException {
+        List<SavedRun> savedRuns = new ArrayList<>();
+        for (RunSummary run : listing.runs()) {
+            SavedRun savedRun = transfer.saveRun(replica, run);
+            if (savedRun == null) {
+                return false;
+            }
+            savedRuns.add(savedRun);
+        }
+        formatVersion.accumulateAndGet(listing.storeFormatVersion(), Math::max);
+        runsByShard.put(replica.getShard(), savedRuns);
+        return true;
+    }
+
+    private synchronized void recordProgress(int shard, double addedFraction, long byteCount) {
+        copiedBytes.addAndGet(byteCount);
+        finishedFractionsByShard[shard] = Math.min(1, finishedFractionsByShard[shard] + addedFraction);
+        progress.recordProgress(
+                Arrays.stream(finishedFractionsByShard).average().orElseThrow(), byteCount);
+    }
+}
