@@ -51,6 +51,8 @@ With the [stall buffers](stall-buffers.md), `elastic` then ran once per scenario
 | One worker is paused for 0.5 s in each 2.5 s | 97; 141 | 618 |
 | All workers and storage nodes lose 10 to 68% of their time, in stalls of 15 ms | 173; 312 | 432 |
 
+In alternating runs there, the median partition's p99 (quiet; paused) was 151; 604, 148; 609 and 218; 691 ms on 0.3.0, and 160; 137, 147; 176 and 155; 136 ms with `elastic`.
+
 ## Checks so far
 
 All ran with `elastic` forced, on four cores of an overloaded machine.
@@ -62,18 +64,26 @@ All ran with `elastic` forced, on four cores of an overloaded machine.
 | `keylane chaos`, 300 s, 3 workers, seed 4101 | Passed. 2,863 of 8,142 checkpoints were partial. Its faults killed no worker. |
 | A recorded history, 150 s, 15 attempts, with killed workers and wiped storage nodes | All output and four exports were right. **Two rules failed**, as below. |
 
-Both rules are statements about aligned checkpoints that this design contradicts:
+Both are fixed [below](#what-the-default-needed):
 
 - "At most 16 epochs are open in an outage." The run had 49, because the other workers lead by up to 2 s. A lead of 16 epochs would cover a pause of only 0.5 s.
 - "The output of all offsets of an attempt is published before the next attempt's first checkpoint." 18 partition checks failed; the three that were read belong to a recovery epoch, which produces the output of the logged records.
 
+## What the default needed
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| 49 open epochs | A lead of 16 epochs | The limit applies to each worker: one that lags gets no trigger beyond its own commit plus 16, and catches up in steps of 16. The history declines that worker's open epochs, which are the most of any. |
+| Output of old offsets after the first checkpoint | Listing lower offsets: output would then precede its checkpoint. Listing the replay under the old attempt. | The replay is part of the takeover. Its commits read no input and are unlisted, like an editor's, and cannot be pinned. The first checkpoint waits until their output is visible. This costs one commit and one publication per recovery. |
+| An unbounded replay | Cursors per key group. Credit within one epoch, which deadlocks when a task needs a checkpoint. | The log is immutable, so a count of records per task's log is a position. The replay obeys grants and the admission token like a source. |
+| An export after a crash | Replaying in memory: functions are not deterministic. An older aligned checkpoint: it contradicts published output. A worker process: an administrator has no worker's credentials. | The command runs a worker in its own process, with two messages that its role may send. It must have the last workers' code. A job that is idle for 1 s aligns its epochs, and needs none of this. |
+| A logged record that fails the job, whose corrected version was refused | | The log requires only the graph's shape and record formats. |
+| A lost partial checkpoint | Each shard's epoch in each report: 2 MB/s at full size | A node reports the sum of the leads of its highest directive, and the shards that floors have advanced beyond it. |
+| The adaptive interval | | It follows the median worker, and a backlog counts only if half of the workers have one. |
+
+A wrong guess: the replay first paused the tasks as a stop does. A paused task grants no credit, so it never ended. Only 7 of 200 seeds had a log above the initial window.
+
 ## Before `auto` may select it
 
-1. Decide the two rules above: restate them for elastic attempts, or keep `aligned` as the default.
-2. Let an export after a crash run the recovery epoch itself. That epoch needs the job's arguments, a worker's credentials and, for the takeover, the sink. Until then it is refused, also if the log is empty.
-3. Bound the replay. It ignores credit and takes one epoch, so its size is that of all inboxes and uncommitted admissions. A rollback for large records cannot spread it. A replay over several epochs needs cursors per key group in the checkpoint.
-4. Detect a lost partial checkpoint on storage nodes. They report only their highest applied epoch, which the leader compares with the vector's highest. This matters only if the log and all its backups have lost that entry.
-5. Test `keylane skip` of a logged record in a cluster. Only its filter has a test, and the skip is not counted.
-6. Derive the adaptive interval from a typical worker's phases instead of the slowest one's, and show cursor lag in the status.
-7. Measure latency and CPU time against `aligned` on an idle machine, and the leader with `CoordinatorBenchmark`. Each partial checkpoint repeats all offsets and cursors.
-8. Run 50,000 new simulation seeds, `keylane chaos` for 30 minutes and with all cases, and recorded histories with power losses and backups.
+1. Measure CPU time against `aligned` on an idle machine, and the leader with `CoordinatorBenchmark`. Each partial checkpoint repeats all offsets and cursors.
+2. Run 50,000 new simulation seeds, `keylane chaos` for 30 minutes and with all cases, and recorded histories with power losses and backups.

@@ -111,6 +111,8 @@ final class AdminRoutes {
                 "POST",
                 "/imports/stop-job",
                 query -> awaitResult(callLeader(leader -> leader.stopJobForImport(query.get("job")))));
+        addConfirmedRoute(
+                "GET", "/recovery-point", query -> callLeader(leader -> leader.describeCheckpoint(query.get("job"))));
         addConfirmedRoute("GET", "/output", query -> callLeader(leader -> leader.describeOutput(query.get("job"))));
         addConfirmedRoute(
                 "POST", "/pins", query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(query.get("job")))));

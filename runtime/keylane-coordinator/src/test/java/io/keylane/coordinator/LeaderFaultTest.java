@@ -112,7 +112,7 @@ final class LeaderFaultTest {
                 new Coordinator(cluster.simulation.startNode("stale"), CoordinatorSettings.DEFAULTS, recordingLog);
         staleLeader.start();
         StorageJobReport ahead =
-                new StorageJobReport(1, 1, 1, cluster.getJob().getCompleted(), new int[0], new int[0], List.of());
+                new StorageJobReport(1, 1, 1, cluster.getJob().getCompleted(), new int[0], new int[0], List.of(), null);
         staleLeader.handleMessage(
                 "storage-0",
                 new StorageReport(

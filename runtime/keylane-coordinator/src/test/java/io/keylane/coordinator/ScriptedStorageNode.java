@@ -87,7 +87,8 @@ final class ScriptedStorageNode implements MessageHandler {
                     job == null ? CheckpointId.INITIAL : job.completed(),
                     laggingShards,
                     new int[0],
-                    List.of()));
+                    List.of(),
+                    null));
         });
         StorageReport report = new StorageReport(
                 environment.getEndpoint(),

@@ -124,7 +124,8 @@ final class ScriptedWorker implements MessageHandler {
                 assignment != null,
                 List.of(),
                 boundaries,
-                destinationId);
+                destinationId,
+                "exchange");
     }
 
     @Override
@@ -243,6 +244,7 @@ final class ScriptedWorker implements MessageHandler {
                         .mapToLong(task -> hasInputEnded ? watermark : 1000 * watermark + task)
                         .toArray(),
                 EpochSummary.EMPTY,
-                new int[0]);
+                new int[0],
+                new long[0]);
     }
 }

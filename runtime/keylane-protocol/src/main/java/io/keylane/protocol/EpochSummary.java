@@ -34,4 +34,14 @@ public record EpochSummary(
         return new EpochSummary(
                 watermarks, highestWatermark, RecordCount.addCounts(counts, List.of()), reclaimProgress);
     }
+
+    public EpochSummary addRecordCounts(List<RecordCount> counts) {
+        return counts.isEmpty()
+                ? this
+                : new EpochSummary(
+                        operatorWatermarks,
+                        highestSourceWatermark,
+                        RecordCount.addCounts(recordCounts, counts),
+                        reclaimProgress);
+    }
 }

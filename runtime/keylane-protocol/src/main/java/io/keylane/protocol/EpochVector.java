@@ -8,11 +8,11 @@ import java.util.stream.IntStream;
  *
  * @param keyGroupWorkers the worker of each key group
  * @param logShards for each worker, the shards whose outboxes hold its exchange log
- * @param graphFingerprint only workers of this graph can read that log
+ * @param exchangeFingerprint only workers that have registered it can read that log
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 public record EpochVector(
-        List<WorkerEpoch> workers, int[] keyGroupWorkers, List<int[]> logShards, String graphFingerprint) {
+        List<WorkerEpoch> workers, int[] keyGroupWorkers, List<int[]> logShards, String exchangeFingerprint) {
     public long getWorkerEpoch(int workerIndex) {
         return workers.get(workerIndex).epoch();
     }
@@ -38,6 +38,15 @@ public record EpochVector(
         return IntStream.range(0, workers.size())
                 .mapToLong(this::getLowestCursor)
                 .min()
+                .orElseThrow();
+    }
+
+    /** Returns the most committed epochs of one sender that one receiver has not applied. */
+    public long computeCursorLag(int receiverIndex) {
+        return IntStream.range(0, workers.size())
+                .mapToLong(sender ->
+                        getWorkerEpoch(sender) - workers.get(receiverIndex).getCursor(sender))
+                .max()
                 .orElseThrow();
     }
 }

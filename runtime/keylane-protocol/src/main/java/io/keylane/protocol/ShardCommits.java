@@ -25,7 +25,7 @@ public record ShardCommits(CheckpointId common, int[] leads) {
         return common.equals(other.common) ? sumLeads() > other.sumLeads() : common.isAfter(other.common);
     }
 
-    private long sumLeads() {
+    public long sumLeads() {
         return Arrays.stream(leads).asLongStream().sum();
     }
 }

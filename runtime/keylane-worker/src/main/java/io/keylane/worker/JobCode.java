@@ -90,6 +90,12 @@ public final class JobCode {
         return computeHash(jobEntry, listProcessEntries(jobEntry));
     }
 
+    /** Returns the hash of {@code job} in a worker that has {@code classPath} besides the distribution's libraries. */
+    static String computeWorkerHash(Job job, List<Path> classPath, Path homeDirectory) {
+        Path jobEntry = findEntry(job);
+        return computeHash(jobEntry, selectReachableEntries(jobEntry, classPath, homeDirectory));
+    }
+
     /** Refuses a class path directory that contains {@code dataDirectory}, because each worker would have another version of the job. */
     static void requireSeparateData(List<Path> entries, Path dataDirectory) {
         for (Path entry : entries) {

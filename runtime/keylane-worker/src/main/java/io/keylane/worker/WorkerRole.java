@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,14 +63,22 @@ public final class WorkerRole implements NodeRole {
     }
 
     static PreparedJob prepareJob(Configuration configuration) {
-        RedactedException.setShowsMessages(configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
-        RedactedException.setJobArguments(configuration.get(WorkerConfiguration.JOB_ARGUMENTS));
-        Job job = JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
+        Job job = loadJob(configuration);
         JobCode.requireSeparateData(
                 JobCode.listProcessEntries(JobCode.findEntry(job)), configuration.get(CommonSettings.DATA_DIRECTORY));
-        String codeHash = JobCode.computeHash(job);
+        return prepareJob(configuration, job, JobCode.computeHash(job), () -> awaitConnectors(job, configuration));
+    }
+
+    static Job loadJob(Configuration configuration) {
+        RedactedException.setShowsMessages(configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
+        RedactedException.setJobArguments(configuration.get(WorkerConfiguration.JOB_ARGUMENTS));
+        return JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
+    }
+
+    static PreparedJob prepareJob(
+            Configuration configuration, Job job, String codeHash, Supplier<PreparedJob> openConnectors) {
         try {
-            PreparedJob prepared = awaitConnectors(job, configuration);
+            PreparedJob prepared = openConnectors.get();
             // The workers of a job must agree on its code as on its arguments.
             return new PreparedJob(
                     WorkerConfiguration.getJobName(configuration),

@@ -50,7 +50,7 @@ class ElasticPlantedBugTest {
                 createCase(
                         "replay without cursors",
                         "P1",
-                        new Mutation("engine.replay.ExchangeReplay", "outbox.epoch() > cursor", "true")),
+                        new Mutation("engine.replay.LogCursor", "outbox.epoch() > cursor", "true")),
                 createCase(
                         "let a parent commit all shards",
                         "P[12]",
@@ -124,15 +124,15 @@ class ElasticPlantedBugTest {
     void detectsLogThatIsDeletedOnceOutputIsPublished(@TempDir Path outputDirectory) throws Exception {
         var mutation = new Mutation(
                 "coordinator.state.RecoveryPoint",
-                "Math.min(publishedEpoch, vector.getLowestCursor())",
+                "Math.min(publishedEpoch, logged.getLowestCursor())",
                 "publishedEpoch");
         assertScenarioFails("recoversFromReplicasThatWereAllReplacedAtUnequalEpochs", mutation, "P5", outputDirectory);
     }
 
     @Test
     void detectsSourcesThatRunDuringReplay(@TempDir Path outputDirectory) throws Exception {
-        var mutation = new Mutation("engine.worker.Attempt", "triggerEpochs(triggeredEpoch + 1);", "");
-        assertScenarioFails("appliesSlowReplayBeforeNewInput", mutation, "P1", outputDirectory);
+        var mutation = new Mutation("engine.worker.Attempt", "setReplaying(true)", "setReplaying(false)");
+        assertScenarioFails("appliesSlowReplayBeforeNewInput", mutation, "P2", outputDirectory);
     }
 
     /** Random runs need too many seeds to reach the states of these scenarios. */

@@ -3,13 +3,16 @@ package io.keylane.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.coordinator.state.ImportNames;
+import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedCluster;
@@ -23,6 +26,7 @@ import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,10 +87,10 @@ class ElasticScenarioTest extends Scenario {
         var creation = new Change.CreateJob("import", cluster.getJobRecord().placement());
         cluster.getLog().commitEntry(new Command(ImportNames.toImportName(ProgramJob.NAME), 0, creation).toBytes());
         runUntilNextCheckpoint();
-        long partialCount = cluster.getJobRecord().recoveryPoint().partialCount();
+        long epochOffset = cluster.getJobRecord().recoveryPoint().epochOffset();
         getWorker(0).setPaused(true);
         runWithInput(Duration.ofMillis(300));
-        assertThat(cluster.getJobRecord().recoveryPoint().partialCount()).isEqualTo(partialCount);
+        assertThat(cluster.getJobRecord().recoveryPoint().epochOffset()).isEqualTo(epochOffset);
     }
 
     @Test
@@ -104,14 +108,93 @@ class ElasticScenarioTest extends Scenario {
     }
 
     @Test
-    void refusesChangedJobUntilLogIsReplayed() {
+    void replaysLogWithOtherVersionOfSameOperators() {
+        crashAtUnequalEpochs();
+        new StateOperations(cluster).upgradeJob();
+
+        getWorker(0).start();
+
+        runWithInputUntil(() -> cluster.getJobRecord().recoveryPoint().isAligned());
+        assertThat(cluster.getWorkers().get(0).isRefused()).isFalse();
+        assertThat(cluster.getChecker().getUnalignedRecoveryCount()).isOne();
+    }
+
+    @Test
+    void exportsOffsetsOfLastCheckpointAfterCrashWithoutWorker() {
+        crashAtUnequalEpochs();
+        List<Long> offsets = listOffsets();
+        cluster.appendRecords(100);
+
+        Host tool = cluster.startReplayTool();
+        cluster.waitUntil(() -> cluster.getJobRecord().lifecycle() instanceof Lifecycle.Stopped, "the replay ends");
+        tool.retire();
+
+        CompletableFuture<StateExport> export = cluster.startExport();
+        cluster.waitUntil(() -> export.isDone() && export.join().isFinished(), "the export is checked");
+        assertThat(listOffsets()).isEqualTo(offsets);
+        cluster.startHosts();
+        cluster.waitUntilCaughtUp();
+    }
+
+    @Test
+    void refusesReplayByCommandOfOtherVersion() {
         crashAtUnequalEpochs();
         new StateOperations(cluster).upgradeJob();
         int attempt = getAttempt();
-        getWorker(0).start();
-        cluster.waitUntil(cluster.getWorkers().get(0)::isRefused, "the new version is refused");
+
+        cluster.waitUntil(cluster.startReplayTool()::isRefused, "the command is refused");
+
         assertThat(getAttempt()).isEqualTo(attempt);
+    }
+
+    @Test
+    void continuesReplayFromItsLastCommit() {
+        getWorker(0).setPaused(true);
+        for (int step = 0; step < 30; step++) {
+            cluster.appendRecords(20);
+            cluster.getSimulation().runFor(Duration.ofMillis(30));
+        }
+        cluster.getWorkers().forEach(Host::kill);
+        Runnable endDelay = getWorker(1).addLoopDelay("task", Duration.ofMillis(20));
+        getWorker(1).start();
+        cluster.waitUntil(() -> cluster.getJobRecord().recoveryPoint().replay() != null, "a step is committed");
+        assertThat(cluster.getJobRecord().isReplaying()).isTrue();
+
+        getWorker(1).kill();
+        endDelay.run();
+        cluster.startHosts();
+
         cluster.waitUntilCaughtUp();
+    }
+
+    @Test
+    void limitsOpenEpochsOfLaggingWorker() {
+        int maxOpenCount = 2 * CoordinatorSettings.Checkpoints.DEFAULTS.maxInProgressCount();
+        var openCounts = new LongSummaryStatistics();
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (message instanceof ControlMessage.WorkerDirective directive
+                    && receiverName.equals("worker-0")
+                    && directive.completed().attempt() == directive.attempt()) {
+                openCounts.accept(directive.triggeredEpoch() - directive.getCommittedEpoch(0));
+            }
+            return message;
+        });
+        getWorker(0)
+                .stallLoops(
+                        "task",
+                        cluster.getSimulation().getNanos()
+                                + Duration.ofSeconds(3).toNanos());
+
+        runWithInput(Duration.ofMillis(1500));
+
+        assertThat(openCounts.getMax()).isEqualTo(maxOpenCount);
+        assertThat(getStatus().workers().get(0).cursorLag()).isGreaterThan(maxOpenCount);
+        getWorker(0).retire();
+        runUntilNextAttempt();
+        runUntilNextCheckpoint();
+        assertThat(listCheckpoints(null))
+                .filteredOn(summary -> summary.outcome() == CheckpointSummary.Outcome.DECLINED)
+                .hasSize(maxOpenCount);
     }
 
     @Test
@@ -176,5 +259,11 @@ class ElasticScenarioTest extends Scenario {
                 leader -> CompletableFuture.completedFuture(leader.listCheckpoints(null, after, Integer.MAX_VALUE)));
         cluster.getSimulation().runUntil(response::isDone, Duration.ofSeconds(1));
         return response.join().checkpoints();
+    }
+
+    private List<Long> listOffsets() {
+        return cluster.getJobRecord().recoveryPoint().positions().stream()
+                .map(SourcePosition::offset)
+                .toList();
     }
 }

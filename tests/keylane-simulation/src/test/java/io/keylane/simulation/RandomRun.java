@@ -9,6 +9,7 @@ import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.StoreConfiguration;
 import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.simulation.cluster.WorkerHost;
 import io.keylane.simulation.fault.DiskStalls;
 import io.keylane.simulation.fault.Fault;
 import io.keylane.simulation.fault.FaultInjector;
@@ -42,6 +43,7 @@ public final class RandomRun {
 
     private static final int BURST_RECORD_COUNT = 300;
     private static final int RUNS_PER_BURST = 16;
+    private static final int RUNS_PER_REPLAY_TOOL = 7;
     private static final Duration MAX_WORKER_STALL = Duration.ofMillis(250);
 
     private RandomRun() {}
@@ -161,6 +163,9 @@ public final class RandomRun {
             if (stallsDisks) {
                 stalls.drawStall();
             }
+            if (isElastic && seed % RUNS_PER_REPLAY_TOOL == 0 && step == STEP_COUNT / 3) {
+                crashWorkersAndStartReplayTool(cluster, random);
+            }
             if (isElastic && random.nextBoolean()) {
                 stallWorker(cluster, random);
             }
@@ -190,6 +195,18 @@ public final class RandomRun {
         return isAlwaysAligned && random.nextInt(16) != 0
                 ? createElasticConfiguration(random)
                 : configuration.withElasticCheckpoints();
+    }
+
+    /** The command ends at any time, and the workers return before or after that. */
+    private static void crashWorkersAndStartReplayTool(TestCluster cluster, RandomGenerator random) {
+        List<WorkerHost> crashed =
+                cluster.getWorkers().stream().filter(WorkerHost::isRunning).toList();
+        crashed.forEach(WorkerHost::kill);
+        WorkerHost tool = cluster.startReplayTool();
+        cluster.getSimulation().runFor(Duration.ofMillis(random.nextInt(1500)));
+        crashed.forEach(WorkerHost::start);
+        cluster.getSimulation().runFor(Duration.ofMillis(random.nextInt(500)));
+        tool.retire();
     }
 
     private static void stallWorker(TestCluster cluster, RandomGenerator random) {

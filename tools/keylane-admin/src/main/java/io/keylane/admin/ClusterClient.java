@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,7 @@ public final class ClusterClient {
     private final AdminClient client;
     private final Map<String, String> jobParameters;
     private final Duration retryTimeout;
+    private final Consumer<ClusterClient> replayer;
 
     /** {@code jobName} may be null if the cluster has one job. */
     public ClusterClient(ClusterAccess access, @Nullable String jobName) {
@@ -68,11 +70,17 @@ public final class ClusterClient {
                 access,
                 AdminClient.create(access.securityDirectory(), access.isTlsEnabled()),
                 jobName == null ? Map.of() : Map.of("job", jobName),
-                DEFAULT_RETRY_TIMEOUT);
+                DEFAULT_RETRY_TIMEOUT,
+                unused -> {});
     }
 
     private ClusterClient(
-            ClusterAccess access, AdminClient client, Map<String, String> jobParameters, Duration retryTimeout) {
+            ClusterAccess access,
+            AdminClient client,
+            Map<String, String> jobParameters,
+            Duration retryTimeout,
+            Consumer<ClusterClient> replayer) {
+        this.replayer = replayer;
         this.access = access;
         this.client = client;
         this.jobParameters = jobParameters;
@@ -81,7 +89,23 @@ public final class ClusterClient {
 
     /** Returns a client that retries for {@code timeout}, instead of 10 s. */
     public ClusterClient withRetryTimeout(Duration timeout) {
-        return new ClusterClient(access, client, jobParameters, timeout);
+        return new ClusterClient(access, client, jobParameters, timeout, replayer);
+    }
+
+    /** Returns a client that passes itself to {@code newReplayer} in {@link #alignState}. */
+    public ClusterClient withReplayer(Consumer<ClusterClient> newReplayer) {
+        return new ClusterClient(access, client, jobParameters, retryTimeout, newReplayer);
+    }
+
+    /** Has the logged records of a crashed job applied, without which its state can be neither pinned nor edited. */
+    public void alignState() {
+        replayer.accept(this);
+    }
+
+    /** Returns the last commit, without pinning it. */
+    public PinnedCheckpoint describeRecoveryPoint() {
+        return callLeader(
+                leader -> client.getJson(leader.target(), "/recovery-point", jobParameters, PinnedCheckpoint.class));
     }
 
     public ClusterAccess getAccess() {

@@ -205,6 +205,7 @@ final class SimulatedWorker {
                 Map.of(),
                 Map.of(),
                 false,
+                null,
                 null);
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
  * @param pendingEpochs for each stream, its last epoch whose output may be unpublished, or 0; empty if none has one
  * @param isLogLost whether the job has gone further than these values say
  * @param discardedInstanceIds those of the cluster's last imports that were discarded
+ * @param isUnaligned whether a pin or an edit needs a further checkpoint
  */
 public record OutputResponse(
         String instanceId,
@@ -24,9 +25,10 @@ public record OutputResponse(
         List<Long> pendingEpochs,
         boolean isImported,
         boolean isLogLost,
-        List<String> discardedInstanceIds) {
+        List<String> discardedInstanceIds,
+        boolean isUnaligned) {
     public static final OutputResponse NO_JOB =
-            new OutputResponse("", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of(), false, false, List.of());
+            new OutputResponse("", 0, CheckpointId.INITIAL, List.of(), 0, 0, List.of(), false, false, List.of(), false);
 
     public OutputResponse withDiscardedInstanceIds(List<String> instanceIds) {
         return new OutputResponse(
@@ -39,6 +41,7 @@ public record OutputResponse(
                 pendingEpochs,
                 isImported,
                 isLogLost,
-                instanceIds);
+                instanceIds,
+                isUnaligned);
     }
 }

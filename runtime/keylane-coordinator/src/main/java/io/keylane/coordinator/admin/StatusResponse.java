@@ -123,6 +123,7 @@ public record StatusResponse(
      * @param isUnknown as in {@link CoordinatorStatus}
      * @param taskCount the worker's tasks in the current attempt; 0 if it stands by
      * @param isWaitingForMerge whether it is admitted, but gets its tasks only when a merge has caught up
+     * @param cursorLag the most committed epochs of one other worker whose records it has not committed
      */
     public record WorkerStatus(
             String name,
@@ -132,7 +133,8 @@ public record StatusResponse(
             long acknowledgedEpoch,
             long publishedEpoch,
             String waitReason,
-            boolean isWaitingForMerge) {
+            boolean isWaitingForMerge,
+            long cursorLag) {
         public boolean hasJoined() {
             return taskCount > 0 || isWaitingForMerge;
         }

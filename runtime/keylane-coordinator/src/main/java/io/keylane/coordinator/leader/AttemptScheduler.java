@@ -170,7 +170,9 @@ final class AttemptScheduler {
                 !exclusions.listIncidents(job).isEmpty(),
                 tracker::isAlignmentFinished);
         return new StartAttempt(
-                context.settings.checkpoints().mode().isElastic(attempt) ? attempt.withElasticEpochs() : attempt,
+                context.settings.checkpoints().mode().isElastic(attempt)
+                        ? attempt.withElasticEpochs(registrations.get(0).exchangeFingerprint())
+                        : attempt,
                 job.storedCatalog()
                         .withSchemas(registrations.get(0).schemas(), job.recoveryPoint()::computeMaxExpiryWatermark),
                 tracker.declineAll(job, "The attempt ended: " + cause),
@@ -254,7 +256,7 @@ final class AttemptScheduler {
     /** Returns why a new attempt must start without a handover, or null. */
     private @Nullable String findRestartCause(JobRecord job) {
         if (job.lifecycle().needsNewWorker()) {
-            return workers.getEligible().stream().allMatch(session -> session.isKnownTo(job))
+            return !workers.hasResumingWorker(job) && workers.findReplayTool(job) == null
                     ? null
                     : "a new worker process resumes the job";
         } else if (job.lifecycle() instanceof Lifecycle.BackingOff) {
@@ -275,6 +277,9 @@ final class AttemptScheduler {
                 || admitted.stream()
                         .anyMatch(session -> session.registration == null || session.detector.isSuspected())) {
             return false;
+        }
+        if (admitted.get(0).isReplayTool) {
+            return true;
         }
         if (workers.getAdmitted().stream().anyMatch(session -> session.isMemberOf(job))) {
             // When the leader was cut off from all workers, they return one by one and the attempt can continue.

@@ -5,6 +5,7 @@ import io.keylane.coordinator.leader.backup.JobBackups;
 import io.keylane.coordinator.leader.backup.LogLossDetector;
 import io.keylane.coordinator.leader.checkpoint.CheckpointInterval;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
+import io.keylane.coordinator.leader.checkpoint.IdleInput;
 import io.keylane.coordinator.leader.checkpoint.PartialCommitTimer;
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.leader.checkpoint.StopRequests;
@@ -75,6 +76,7 @@ final class JobController {
     private final LogLossDetector logLoss;
     private final PartialCommitTimer partialCommits;
     private final StopRequests stopRequests = new StopRequests();
+    private final IdleInput idleInput = new IdleInput();
     private @Nullable CheckpointTracker tracker;
     private EventLoop.@Nullable ScheduledAction intervalAction;
 
@@ -150,8 +152,8 @@ final class JobController {
         update();
     }
 
-    void handleRegistration(WorkerRegistration registration) {
-        WorkerSession session = workers.handleRegistration(registration);
+    void handleRegistration(WorkerRegistration registration, boolean isReplayTool) {
+        WorkerSession session = workers.handleRegistration(registration, isReplayTool);
         update();
         if (session != null && session.isAdmitted) {
             sendDirective(session, findJob());
@@ -216,6 +218,8 @@ final class JobController {
             messenger.broadcastAssignment(job);
         } else if (change instanceof Change.RecordIncident || change instanceof Change.RecordReturn) {
             incidents.handleCommit(change);
+        } else if (change instanceof CompleteCheckpoint completion) {
+            idleInput.recordCheckpoint(completion.positions(), context.clock.getNanos());
         } else if (change instanceof HaltJob) {
             scheduler.recordPhaseStart();
         }
@@ -430,9 +434,10 @@ final class JobController {
         }
     }
 
-    /** Stops, handovers, pins, edits, imports and the end of the input need a checkpoint without logged records. */
+    /** Stops, handovers, pins, edits, imports and the end of the input need a checkpoint without logged records. An idle job gets one, so that a crash needs no replay. */
     private boolean needsAlignedCheckpoint(JobRecord job) {
         return isEnding(job)
+                || idleInput.isIdle()
                 || pins.hasRequest()
                 || edits.hasEditor()
                 || isImportRequested.getAsBoolean()
@@ -473,9 +478,20 @@ final class JobController {
 
     private WorkerMessenger.Progress getProgress(JobRecord job) {
         return new WorkerMessenger.Progress(
-                getTracker(job).getTriggeredEpoch(),
+                session -> findTriggeredEpoch(job, session),
                 getTracker(job).getAlignedEpoch(),
                 isEnding(job) || !job.lifecycle().isActive());
+    }
+
+    private long findTriggeredEpoch(JobRecord job, WorkerSession session) {
+        CheckpointTracker checkpoints = getTracker(job);
+        long commonEpoch = checkpoints.getCommonTriggeredEpoch(job);
+        int workerIndex = commonEpoch == checkpoints.getTriggeredEpoch()
+                ? -1
+                : job.attempt().findWorker(session.getName(), session.incarnation);
+        return workerIndex < 0
+                ? commonEpoch
+                : Math.max(commonEpoch, checkpoints.limitTriggeredEpoch(job.getWorkerEpoch(workerIndex)));
     }
 
     /** Returns whether the next checkpoint is the last of the attempt. */

@@ -75,9 +75,18 @@ final class JobMonitors {
     }
 
     void handlePhaseReport(JobController controller, String workerName, PhaseReport report) {
-        getPhases(report.jobName()).handleReport(workerName, report, phases -> {
+        getPhases(report.jobName()).handleReport(workerName, report, (timeline, phases) -> {
             JobMonitor monitor = getMonitor(report.jobName());
-            controller.interval.recordCheckpoint(phases, monitor.hasSourceBacklog());
+            JobRecord job = controller.findJob();
+            if (job != null && job.recoveryPoint().vector() != null) {
+                // Neither a slow worker nor its backlog delays the output of the others.
+                controller.interval.recordCheckpoint(
+                        timeline.computeMedianPhases(),
+                        2 * monitor.listLaggingWorkers().size()
+                                >= job.attempt().workers().size());
+            } else {
+                controller.interval.recordCheckpoint(phases, monitor.hasSourceBacklog());
+            }
             monitor.handlePhases(phases);
         });
     }
@@ -88,8 +97,9 @@ final class JobMonitors {
 
     /** Must precede {@link JobController#handleCommit}, which discards the time of the trigger. */
     void handleCompletion(JobController controller, JobRecord job, Change.CompleteCheckpoint completion) {
-        if (Objects.requireNonNull(context.state.getHistory(job.name()).findLastCompleted())
-                .isPartial()) {
+        if (completion.isReplayStep()
+                || Objects.requireNonNull(context.state.getHistory(job.name()).findLastCompleted())
+                        .isPartial()) {
             return;
         }
         getMonitor(job.name()).handleCompletion(completion);

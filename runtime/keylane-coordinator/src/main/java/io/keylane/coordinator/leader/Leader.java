@@ -12,6 +12,7 @@ import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.leader.backup.ClusterBackups;
 import io.keylane.coordinator.leader.backup.JobBackups;
+import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.edit.EditScheduler;
 import io.keylane.coordinator.leader.edit.ErasureScopes;
@@ -37,6 +38,7 @@ import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
 import io.keylane.protocol.message.DirectiveRejection;
+import io.keylane.protocol.message.EditMessage;
 import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.EditMessage.EditStatus;
@@ -128,7 +130,14 @@ public final class Leader implements MessageHandler {
         } else if (message instanceof WorkerStatistics statistics && controllers.hasController(statistics.jobName())) {
             monitors.getMonitor(statistics.jobName()).handleStatistics(senderName, statistics);
         } else if (message instanceof WorkerRegistration registration) {
-            controllers.claimWorker(senderName, registration.jobName()).handleRegistration(registration);
+            controllers.claimWorker(senderName, registration.jobName()).handleRegistration(registration, false);
+        } else if (message instanceof EditMessage.ReplayRegistration tool
+                && tool.registration().endpoint().name().equals(senderName)) {
+            controllers
+                    .claimWorker(senderName, tool.registration().jobName())
+                    .handleRegistration(tool.registration(), true);
+        } else if (message instanceof EditMessage.ReplayReport tool) {
+            handleMessage(senderName, tool.report());
         } else if (message instanceof LoadReport report && controllers.hasController(report.jobName())) {
             controllers.getController(report.jobName()).handleLoadReport(senderName, report);
             monitors.getMonitor(report.jobName()).handleLoadReport(senderName, report);
@@ -331,6 +340,10 @@ public final class Leader implements MessageHandler {
         controller.pins.addRequest(request);
         controller.update();
         return request;
+    }
+
+    public PinnedCheckpoint describeCheckpoint(@Nullable String jobName) {
+        return PinLeases.describeCheckpoint(getJob(controllers.requireController(jobName)));
     }
 
     public void renewPin(@Nullable String jobName, CheckpointId checkpoint) {

@@ -36,6 +36,10 @@ final class RescalePolicy {
 
     /** Returns the workers of the next attempt. Those in their warm-up are included only if no member remains. */
     List<WorkerSession> selectWorkers(JobRecord job) {
+        WorkerSession tool = workers.findReplayTool(job);
+        if (tool != null) {
+            return List.of(tool);
+        }
         List<WorkerSession> eligible = workers.getEligible();
         return eligible.stream().anyMatch(session -> session.isMemberOf(job))
                 ? eligible.stream()
@@ -44,11 +48,11 @@ final class RescalePolicy {
                 : eligible;
     }
 
-    /** Returns whether the attempt's workers all leave and none replaces them, which stops the job. */
+    /** Returns whether the attempt's workers all leave and none replaces them, or its worker is a command. That stops the job. */
     boolean isJobAbandoned(JobRecord job) {
         return job.lifecycle().isActive()
                 && !job.attempt().workers().isEmpty()
-                && workers.getEligible().isEmpty()
+                && (workers.getEligible().isEmpty() || workers.isReplayToolRunning(job))
                 && !workers.getAdmitted().isEmpty();
     }
 
@@ -92,7 +96,8 @@ final class RescalePolicy {
             return "the input is past the keys that added partitions have moved";
         }
         List<WorkerSession> changing = workers.getAdmitted().stream()
-                .filter(session -> session.isMemberOf(job) == session.isLeaving()
+                .filter(session -> !session.isReplayTool
+                        && session.isMemberOf(job) == session.isLeaving()
                         && (session.isLeaving() || session.exclusion == null))
                 .toList();
         if (changing.isEmpty()) {

@@ -13,7 +13,7 @@ final class Responses {
         return new CheckpointSummary(
                 checkpoint.identifier(),
                 checkpoint.attempt(),
-                checkpoint.epoch() + checkpoint.partialCount(),
+                checkpoint.epoch() + checkpoint.epochOffset(),
                 switch (checkpoint.outcome()) {
                     case COMPLETED -> CheckpointSummary.Outcome.COMPLETED;
                     case DECLINED -> CheckpointSummary.Outcome.DECLINED;

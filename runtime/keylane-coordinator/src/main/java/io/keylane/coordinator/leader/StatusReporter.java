@@ -150,7 +150,8 @@ final class StatusReporter {
                 pendingEpochs,
                 job.isImported(),
                 job.lifecycle() instanceof Lifecycle.LogLost,
-                List.of());
+                List.of(),
+                !point.isAligned());
     }
 
     private Condition findCondition(
@@ -255,7 +256,8 @@ final class StatusReporter {
                         0,
                         0,
                         isWarmingUp ? "its warm-up" : waitReason,
-                        isWaitingForMerge));
+                        isWaitingForMerge,
+                        0));
             } else {
                 WorkerProgress progress =
                         controller.getTracker(job).getWorkers().get(index);
@@ -267,7 +269,8 @@ final class StatusReporter {
                         progress.acknowledgedEpoch,
                         progress.publishedEpoch,
                         progress.waitReason,
-                        false));
+                        false,
+                        job.computeCursorLag(index)));
             }
         }
         return statuses;

@@ -4,6 +4,7 @@ import io.keylane.coordinator.admin.CheckpointPhase;
 import io.keylane.coordinator.admin.PhaseDuration;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage.EpochTimes;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -81,6 +82,17 @@ public final class CheckpointTimeline {
                         CheckpointPhase.PUBLICATION,
                         getWorkerMicros(lastPublisher, CheckpointPhase.PUBLICATION),
                         lastPublisher));
+    }
+
+    /** Returns the phases of the worker whose output became visible after the median time. */
+    public List<PhaseDuration> computeMedianPhases() {
+        List<String> workerNames = timesByWorker.keySet().stream()
+                .sorted(Comparator.comparingLong(name -> getEndMicros(name, EpochTimes::visibleMicros)))
+                .toList();
+        String medianName = workerNames.get(workerNames.size() / 2);
+        return Arrays.stream(CheckpointPhase.values())
+                .map(phase -> new PhaseDuration(phase, getWorkerMicros(medianName, phase), medianName))
+                .toList();
     }
 
     private String findLastWorker(ToLongFunction<EpochTimes> step) {

@@ -18,7 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,8 @@ public final class PhaseMonitor {
     }
 
     /** {@code onFinished} receives the phases of each checkpoint for which {@code report} was the last one missing. */
-    public void handleReport(String workerName, PhaseReport report, Consumer<List<PhaseDuration>> onFinished) {
+    public void handleReport(
+            String workerName, PhaseReport report, BiConsumer<CheckpointTimeline, List<PhaseDuration>> onFinished) {
         for (EpochTimes times : report.epochs()) {
             var checkpoint = new CheckpointId(report.attempt(), times.epoch());
             CheckpointTimeline timeline = pendingTimelines.get(checkpoint);
@@ -79,7 +80,7 @@ public final class PhaseMonitor {
                 finishedPhases.put(timeline.getCheckpoint(), phases);
                 removeOldest(finishedPhases, MAX_FINISHED_COUNT);
                 phases.forEach(this::updateMeters);
-                onFinished.accept(phases);
+                onFinished.accept(timeline, phases);
             }
         }
     }

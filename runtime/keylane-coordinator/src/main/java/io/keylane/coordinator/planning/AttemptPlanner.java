@@ -146,7 +146,7 @@ public final class AttemptPlanner {
                 alignment.formerCounts,
                 listAddedSources(job, positions),
                 alignment.alignments,
-                false);
+                "");
     }
 
     /**
@@ -203,7 +203,7 @@ public final class AttemptPlanner {
                 Map.of(),
                 List.of(),
                 Map.of(),
-                false);
+                "");
     }
 
     /**

@@ -20,7 +20,7 @@ import java.util.TreeMap;
  * @param formerPartitionCounts as in the assignment
  * @param addedSources those that no checkpoint of workers had when the attempt started
  * @param alignments as in the assignment
- * @param isElastic as in the assignment
+ * @param exchangeFingerprint that of the workers; empty unless each may commit its epochs without the others
  */
 public record Attempt(
         int number,
@@ -34,10 +34,10 @@ public record Attempt(
         Map<String, List<Integer>> formerPartitionCounts,
         List<String> addedSources,
         Map<String, AlignmentPlan> alignments,
-        boolean isElastic) {
+        String exchangeFingerprint) {
     /** Precedes the first attempt. */
-    static final Attempt NONE = new Attempt(
-            0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), false);
+    static final Attempt NONE =
+            new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), "");
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber, List<String> newAddedSources) {
@@ -58,7 +58,7 @@ public record Attempt(
                 newFormerPartitionCounts,
                 newAddedSources,
                 alignments,
-                false);
+                "");
     }
 
     Attempt withMergeProgress(String source, MergeProgress progress) {
@@ -76,7 +76,7 @@ public record Attempt(
                 formerPartitionCounts,
                 addedSources,
                 newAlignments,
-                isElastic);
+                exchangeFingerprint);
     }
 
     public AlignmentPlan getAlignment(String source) {
@@ -89,7 +89,11 @@ public record Attempt(
                 .toList();
     }
 
-    public Attempt withElasticEpochs() {
+    public boolean isElastic() {
+        return !exchangeFingerprint.isEmpty();
+    }
+
+    public Attempt withElasticEpochs(String newExchangeFingerprint) {
         return new Attempt(
                 number,
                 graphFingerprint,
@@ -102,7 +106,7 @@ public record Attempt(
                 formerPartitionCounts,
                 addedSources,
                 alignments,
-                true);
+                newExchangeFingerprint);
     }
 
     public boolean hasWorkerName(String workerName) {
@@ -140,7 +144,7 @@ public record Attempt(
                 workerEpochs,
                 Arrays.stream(keyGroupOwners).map(task -> taskWorkers[task]).toArray(),
                 listLowestShards(),
-                graphFingerprint);
+                exchangeFingerprint);
     }
 
     /** Returns, for each worker, the lowest shard of each of its tasks. */

@@ -149,6 +149,7 @@ public sealed interface Change {
      * @param taskWatermarks the effective watermark of each task of the attempt
      * @param summary null in the entries of the first release
      * @param workerEpochs empty if the checkpoint is aligned; otherwise {@code checkpoint} has their lowest epoch
+     * @param replayPositions see {@link LogReplay}; empty unless the commit is a step of one, which reads no input and is no checkpoint
      */
     record CompleteCheckpoint(
             CheckpointId checkpoint,
@@ -163,8 +164,12 @@ public sealed interface Change {
             @Nullable EpochSummary summary,
             List<StreamPosition> streams,
             long visibleEpoch,
-            List<WorkerEpoch> workerEpochs)
+            List<WorkerEpoch> workerEpochs,
+            long[] replayPositions)
             implements JobUpdate {
+        public boolean isReplayStep() {
+            return replayPositions.length > 0;
+        }
 
         CompleteCheckpoint withInput(List<SourcePosition> newPositions, long[] newTaskWatermarks) {
             return new CompleteCheckpoint(
@@ -180,7 +185,8 @@ public sealed interface Change {
                     summary,
                     streams,
                     visibleEpoch,
-                    workerEpochs);
+                    workerEpochs,
+                    replayPositions);
         }
 
         @Override

@@ -47,10 +47,10 @@ public final class CheckpointHistory {
     void recordUpdate(Change.JobUpdate update, JobRecord previous, JobRecord updated) {
         incidents = incidents.applyChange(update, updated.attempt());
         update.declined().forEach(this::addSummary);
-        if (update instanceof CompleteCheckpoint completion) {
+        if (update instanceof CompleteCheckpoint completion && !completion.isReplayStep()) {
             addSummary(summarizeCompletion(
                     completion,
-                    updated.recoveryPoint().partialCount(),
+                    updated.recoveryPoint().epochOffset(),
                     completion.checkpoint().equals(previous.getCompleted())));
         }
     }
@@ -64,10 +64,10 @@ public final class CheckpointHistory {
     }
 
     private static StoredCheckpoint summarizeCompletion(
-            CompleteCheckpoint completion, long partialCount, boolean isPartial) {
+            CompleteCheckpoint completion, long epochOffset, boolean isPartial) {
         CheckpointId checkpoint = completion.checkpoint();
         return new StoredCheckpoint(
-                new HistoryPosition(checkpoint, isPartial ? partialCount : 0).toString(),
+                new HistoryPosition(checkpoint, isPartial ? checkpoint.epoch() + epochOffset : 0).toString(),
                 checkpoint.attempt(),
                 checkpoint.epoch(),
                 Outcome.COMPLETED,
@@ -78,7 +78,7 @@ public final class CheckpointHistory {
                         .map(position -> new SourceOffset(position.source(), position.partition(), position.offset()))
                         .toList(),
                 "",
-                partialCount,
+                epochOffset,
                 isPartial,
                 !completion.workerEpochs().isEmpty());
     }

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 /**
  * The identifier of a checkpoint in the history: {@code attempt-epoch}, or {@code attempt-epoch.number} for a partial one.
  *
- * @param partialNumber counts the partial checkpoints of the attempt from 1; 0 for any other checkpoint
+ * @param partialNumber is positive and grows with each partial checkpoint; 0 for any other checkpoint
  */
 public record HistoryPosition(CheckpointId checkpoint, long partialNumber) {
     private static final Pattern PARTIAL_IDENTIFIER = Pattern.compile("(.*)\\.(\\d{1,18})");

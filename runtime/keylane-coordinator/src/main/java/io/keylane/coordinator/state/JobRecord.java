@@ -3,6 +3,7 @@ package io.keylane.coordinator.state;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.StateCatalog;
@@ -120,7 +121,8 @@ public record JobRecord(
                         recoveryPoint.outboxShards(),
                         recoveryPoint.publishedEpoch(),
                         recoveryPoint.streams()),
-                recoveryPoint.vector());
+                recoveryPoint.vector(),
+                recoveryPoint.findPendingReplay());
     }
 
     /** Returns an assignment that continues from the last completed checkpoint, and takes over no output. */
@@ -128,10 +130,12 @@ public record JobRecord(
         return createAssignment(
                 warmUp,
                 new Takeover(warmUp.streamCount(), List.of(), getCompleted().epoch(), List.of()),
+                null,
                 null);
     }
 
-    private Assignment createAssignment(Attempt assigned, Takeover takeover, @Nullable EpochVector vector) {
+    private Assignment createAssignment(
+            Attempt assigned, Takeover takeover, @Nullable EpochVector vector, @Nullable LogReplay replay) {
         return new Assignment(
                 jobId,
                 instanceId,
@@ -150,7 +154,8 @@ public record JobRecord(
                 assigned.formerPartitionCounts(),
                 assigned.alignments(),
                 assigned.isElastic(),
-                vector);
+                vector,
+                replay);
     }
 
     /** Returns whether {@code update} takes effect on this revision. */
@@ -167,7 +172,21 @@ public record JobRecord(
 
     /** Returns whether a checkpoint may advance some workers without the lowest epoch. After a decline, the history would be out of order. */
     public boolean permitsPartialCheckpoint() {
-        return attempt.isElastic() && hasAttemptCompletedCheckpoint() && !hasDeclinedCheckpoint();
+        return attempt.isElastic()
+                && hasAttemptCompletedCheckpoint()
+                && recoveryPoint.replay() == null
+                && !hasDeclinedCheckpoint();
+    }
+
+    /** Returns whether the attempt has yet to commit logged records of an earlier one. */
+    public boolean isReplaying() {
+        return recoveryPoint.findLoggedVector() != null
+                && (recoveryPoint.replay() != null || !hasAttemptCompletedCheckpoint());
+    }
+
+    /** Returns what the history adds to the epochs of the attempt. */
+    public long getEpochOffset() {
+        return recoveryPoint.epochOffset() - (getAttemptEpoch() - getCompleted().epoch());
     }
 
     /** Returns whether the attempt has declined a checkpoint since the last completed one. */
@@ -183,6 +202,11 @@ public record JobRecord(
     /** Likewise for one worker. */
     public long getWorkerEpoch(int workerIndex) {
         return hasAttemptCompletedCheckpoint() ? recoveryPoint.getWorkerEpoch(workerIndex) : getAttemptEpoch();
+    }
+
+    public long computeCursorLag(int workerIndex) {
+        EpochVector vector = recoveryPoint.vector();
+        return vector == null || !hasAttemptCompletedCheckpoint() ? 0 : vector.computeCursorLag(workerIndex);
     }
 
     public JobRecord applyUpdate(Change.JobUpdate update) {

@@ -93,7 +93,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     @Override
     public void handleCompleteCheckpoint(Change.CompleteCheckpoint completion) {
         storedCatalog = catalog;
-        recoveryPoint = recoveryPoint.advanceTo(completion, attempt);
+        recoveryPoint = recoveryPoint.advanceTo(completion, attempt, computeEpochOffset(completion));
         decidedEpoch = completion.checkpoint().epoch();
         importSchemas = List.of();
         if (completion.isPinned()) {
@@ -183,6 +183,13 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                         .anyMatch(partition -> !partition.position().hasEnded())
                 && Arrays.stream(recoveryPoint.keyGroupWatermarks())
                         .anyMatch(watermark -> watermark == Timer.END_OF_INPUT_MILLIS);
+    }
+
+    private long computeEpochOffset(Change.CompleteCheckpoint completion) {
+        if (completion.isReplayStep()) {
+            return job.getEpochOffset() - (completion.checkpoint().epoch() - job.decidedEpoch());
+        }
+        return job.getEpochOffset() + (completion.checkpoint().equals(job.getCompleted()) ? 1 : 0);
     }
 
     private void startAttemptWithoutWorkers() {

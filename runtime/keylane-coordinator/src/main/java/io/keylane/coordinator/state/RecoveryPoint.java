@@ -7,7 +7,9 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.JobWatermarks;
+import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.RecordCount;
+import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StreamPosition;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param streams the output stream of each worker of the checkpoint's attempt; empty if unknown
  * @param earlierOutputEpoch the last epoch with output that {@code streams} no longer shows, or 0
  * @param vector null if the checkpoint is aligned; otherwise {@code checkpoint} has its lowest epoch
- * @param partialCount the checkpoints of the checkpoint's attempt that have not advanced the lowest epoch
+ * @param epochOffset what the history adds to an epoch: the partial checkpoints so far, minus the epochs of paddings and replays
+ * @param replay null unless {@code checkpoint} is a step of this replay
  */
 public record RecoveryPoint(
         CheckpointId checkpoint,
@@ -49,7 +53,8 @@ public record RecoveryPoint(
         List<StreamPosition> streams,
         long earlierOutputEpoch,
         @Nullable EpochVector vector,
-        long partialCount) {
+        long epochOffset,
+        @Nullable LogReplay replay) {
 
     private record PartitionKey(String source, int partition) {}
 
@@ -68,12 +73,26 @@ public record RecoveryPoint(
                 List.of(),
                 0,
                 null,
-                0);
+                0,
+                null);
     }
 
-    /** Returns whether the stored state has all effects of the input up to {@code positions}, so that no record waits in a log. */
+    /** Returns whether this is a checkpoint whose stored state has all effects of the input up to {@code positions}. */
     public boolean isAligned() {
-        return vector == null;
+        return vector == null && replay == null;
+    }
+
+    /** Returns the logged records that a new attempt would have to apply, or null. */
+    public @Nullable LogReplay findPendingReplay() {
+        if (vector != null) {
+            return LogReplay.createInitial(checkpoint.attempt(), vector);
+        }
+        return replay == null || replay.isFinished() ? null : replay;
+    }
+
+    /** Returns the unaligned checkpoint whose log is still needed, or null. */
+    public @Nullable EpochVector findLoggedVector() {
+        return replay == null || replay.isFinished() ? vector : replay.vector();
     }
 
     /** Returns the committed epoch of one worker of the checkpoint's attempt. */
@@ -92,7 +111,8 @@ public record RecoveryPoint(
 
     /** Returns the epoch through which storage may delete outboxes, which also hold the exchange log. */
     public long getDeletableEpoch() {
-        return vector == null ? publishedEpoch : Math.min(publishedEpoch, vector.getLowestCursor());
+        EpochVector logged = findLoggedVector();
+        return logged == null ? publishedEpoch : Math.min(publishedEpoch, logged.getLowestCursor());
     }
 
     public int[] computeWorkerLeads() {
@@ -103,6 +123,10 @@ public record RecoveryPoint(
 
     public int[] computeShardLeads() {
         return vector == null ? new int[0] : computeLeads(Arrays.stream(vector.keyGroupWorkers()));
+    }
+
+    public ShardCommits computeShardCommits() {
+        return new ShardCommits(checkpoint, computeShardLeads());
     }
 
     private int[] computeLeads(IntStream workerIndexes) {
@@ -162,7 +186,7 @@ public record RecoveryPoint(
     }
 
     /** Returns the recovery point at {@code completion}, a checkpoint of {@code attempt}. */
-    RecoveryPoint advanceTo(CompleteCheckpoint completion, Attempt attempt) {
+    RecoveryPoint advanceTo(CompleteCheckpoint completion, Attempt attempt, long newEpochOffset) {
         long[] watermarks = new long[keyGroupWatermarks.length];
         Arrays.setAll(
                 watermarks,
@@ -183,9 +207,10 @@ public record RecoveryPoint(
                 completion.streams(),
                 getLastOutputEpoch(),
                 completion.workerEpochs().isEmpty() ? null : attempt.createVector(completion.workerEpochs()),
-                checkpoint.attempt() == attempt.number()
-                        ? partialCount + (checkpoint.equals(completion.checkpoint()) ? 1 : 0)
-                        : 0);
+                newEpochOffset,
+                completion.isReplayStep()
+                        ? Objects.requireNonNull(findPendingReplay()).withPositions(completion.replayPositions())
+                        : null);
     }
 
     /** Returns the recovery point at an editor's commit. */
@@ -204,7 +229,8 @@ public record RecoveryPoint(
                 List.of(),
                 getLastOutputEpoch(),
                 null,
-                0);
+                epochOffset,
+                null);
         return commit.maxWatermark() == null
                 ? committed
                 : committed.withLoweredWatermarks(commit.maxWatermark(), catalog);
@@ -225,7 +251,8 @@ public record RecoveryPoint(
                 List.of(),
                 0,
                 null,
-                0);
+                0,
+                null);
     }
 
     RecoveryPoint withoutSources(List<String> sources) {
@@ -252,7 +279,8 @@ public record RecoveryPoint(
                 streams,
                 earlierOutputEpoch,
                 vector,
-                partialCount);
+                epochOffset,
+                replay);
     }
 
     RecoveryPoint withAllOutputPublished(List<StreamPosition> finalStreams) {
@@ -270,7 +298,8 @@ public record RecoveryPoint(
                 finalStreams,
                 getLastOutputEpoch(),
                 vector,
-                partialCount);
+                epochOffset,
+                replay);
     }
 
     /** Returns this point with the lowest watermark for all operators except {@code keptOperators}. */
@@ -312,7 +341,8 @@ public record RecoveryPoint(
                 streams,
                 earlierOutputEpoch,
                 vector,
-                partialCount);
+                epochOffset,
+                replay);
     }
 
     private static long[] createLowestWatermarks(int keyGroupCount) {
@@ -324,6 +354,7 @@ public record RecoveryPoint(
     private long findFinalEpoch(CompleteCheckpoint completion) {
         boolean isFinal = finalEpoch == 0
                 && completion.workerEpochs().isEmpty()
+                && !completion.isReplayStep()
                 && completion.positions().stream().allMatch(SourcePosition::hasEnded)
                 && Arrays.stream(completion.taskWatermarks())
                         .allMatch(watermark -> watermark == Timer.END_OF_INPUT_MILLIS);

@@ -7,7 +7,7 @@ import java.util.List;
  * The outcome of one checkpoint. {@link io.keylane.coordinator.admin.CheckpointSummary} describes most components.
  *
  * @param epoch the lowest epoch of any worker
- * @param partialCount the partial checkpoints of the attempt so far, which have not advanced that epoch
+ * @param epochOffset see {@link RecoveryPoint}
  */
 public record StoredCheckpoint(
         String identifier,
@@ -19,11 +19,11 @@ public record StoredCheckpoint(
         long completionEpochMillis,
         List<SourceOffset> sourceOffsets,
         String declineReason,
-        long partialCount,
+        long epochOffset,
         boolean isPartial,
         boolean isUnaligned) {
     HistoryPosition getPosition() {
-        return new HistoryPosition(new CheckpointId(attempt, epoch), isPartial ? partialCount : 0);
+        return new HistoryPosition(new CheckpointId(attempt, epoch), isPartial ? epoch + epochOffset : 0);
     }
 
     public StoredCheckpoint withSourceOffsets(List<SourceOffset> offsets) {
@@ -37,7 +37,7 @@ public record StoredCheckpoint(
                 completionEpochMillis,
                 offsets,
                 declineReason,
-                partialCount,
+                epochOffset,
                 isPartial,
                 isUnaligned);
     }

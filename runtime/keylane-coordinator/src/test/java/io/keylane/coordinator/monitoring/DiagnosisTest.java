@@ -49,7 +49,7 @@ class DiagnosisTest {
     private Duration watermarkDelay = Duration.ZERO;
 
     private String describeCondition() {
-        var worker = new StatusResponse.WorkerStatus("worker-0", true, false, 4, 9, 9, "a storage quorum", false);
+        var worker = new StatusResponse.WorkerStatus("worker-0", true, false, 4, 9, 9, "a storage quorum", false, 0);
         var status = new StatusResponse(
                         "job",
                         state,

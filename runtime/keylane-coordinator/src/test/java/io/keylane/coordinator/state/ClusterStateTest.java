@@ -247,7 +247,7 @@ final class ClusterStateTest {
                 Map.of(),
                 List.of(),
                 Map.of(),
-                false);
+                "");
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 
@@ -265,6 +265,7 @@ final class ClusterStateTest {
                 EpochSummary.EMPTY,
                 List.of(),
                 0,
-                List.of());
+                List.of(),
+                new long[0]);
     }
 }

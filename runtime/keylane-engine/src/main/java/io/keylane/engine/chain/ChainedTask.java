@@ -136,6 +136,11 @@ final class ChainedTask implements TaskInput {
     }
 
     @Override
+    public void setReplaying(boolean isReplaying) {
+        callFragments(() -> fragments.forEach(fragment -> fragment.setReplaying(isReplaying)));
+    }
+
+    @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;

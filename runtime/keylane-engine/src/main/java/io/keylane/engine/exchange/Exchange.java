@@ -3,6 +3,8 @@ package io.keylane.engine.exchange;
 import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.PendingBytes;
+import io.keylane.engine.replay.ExchangeReplay;
+import io.keylane.engine.replay.ReplayTarget;
 import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the main loop.
  */
-public final class Exchange {
+public final class Exchange implements ReplayTarget {
     /**
      * The watermark of a task without event-time partitions. It holds nothing back, and if all tasks have it, the job
      * has no watermark.
@@ -60,6 +62,8 @@ public final class Exchange {
 
     private EventLoop.@Nullable ScheduledAction flushTimer;
     private @Nullable AdmissionTokenRing ring;
+    private @Nullable ExchangeReplay replay;
+    private boolean isReplaying;
     private boolean isDueFlushScheduled;
     private boolean isClosed;
 
@@ -134,10 +138,32 @@ public final class Exchange {
         }
     }
 
-    /** Sends records from the exchange log of an earlier attempt, before any output of the local tasks. */
+    /** Lets {@code newReplay} send records from the exchange log of an earlier attempt. It must precede the tasks' output. */
+    public void connectReplay(ExchangeReplay newReplay) {
+        replay = newReplay;
+        isReplaying = true;
+    }
+
+    @Override
+    public long getOpenEpoch() {
+        return sendAligner.getOpenEpoch();
+    }
+
+    @Override
+    public long getFreeBytes(int task, int flowIndex) {
+        return credit.getFreeBytes(task, flowIndex);
+    }
+
+    @Override
+    public void finishReplay() {
+        isReplaying = false;
+    }
+
+    @Override
     public void replayChunks(List<RecordChunk> chunks) {
         chunks.forEach(chunk -> credit.chargeTask(0, chunk));
-        emitOutput(0, sendAligner.getOpenEpoch(), chunks, Long.MIN_VALUE, WatermarkEncoding.NO_IDLE_LIMIT, false);
+        new SendListener().handleChunks(0, chunks);
+        flushBuffers(false);
     }
 
     /** Makes the open epochs up to {@code epoch} wait for the barriers of all workers. */
@@ -227,6 +253,9 @@ public final class Exchange {
         }
         element.chunks().forEach(chunk -> credit.recordReceivedChunk(senderIndex, chunk));
         credit.applyGrants(senderIndex, element.grants());
+        if (replay != null) {
+            replay.scheduleRecords();
+        }
         if (inbox == null) {
             delivery.deliverElement(senderIndex, element);
             return;
@@ -266,7 +295,11 @@ public final class Exchange {
     private void flushBuffer(PeerBuffer buffer, boolean closesEpoch) {
         if (!isClosed) {
             buffer.flushElement(
-                    sendAligner.getOpenEpoch(), latestWatermark, latestIdleLimit, closesEpoch, sentEpochBytes);
+                    sendAligner.getOpenEpoch(),
+                    isReplaying ? Long.MIN_VALUE : latestWatermark,
+                    latestIdleLimit,
+                    closesEpoch,
+                    sentEpochBytes);
         }
     }
 
@@ -285,7 +318,7 @@ public final class Exchange {
                 if (buffer.getSerializedBytes() >= MAX_FRAME_BYTES) {
                     flushBuffer(buffer, false);
                 } else if (buffer.getSerializedBytes() >= settings.flushBytes()
-                        || bufferedBytes >= credit.getFreeBytes(chunk)) {
+                        || bufferedBytes >= credit.getFreeBytes(chunk.task(), chunk.flowIndex())) {
                     flushInBatch(buffer);
                 }
             }
@@ -304,6 +337,9 @@ public final class Exchange {
         public void handleBarrier(long epoch) {
             if (inbox != null) {
                 commitWait.recordBarrier(epoch);
+            }
+            if (replay != null) {
+                replay.recordBarrier();
             }
             flushBuffers(true);
             sentEpochBytes = 0;

@@ -167,9 +167,9 @@ final class ExchangeCredit {
         localTasks.get(localIndex).grantOutputCredit(chunk.flowIndex(), -PendingBytes.countChunk(chunk));
     }
 
-    /** Returns the unused grant of the flow and task of {@code chunk}. */
-    long getFreeBytes(RecordChunk chunk) {
-        return creditsByFlow.get(chunk.flowIndex()).getFreeBytes(chunk.task());
+    /** Returns the unused grant of one flow of one task. */
+    long getFreeBytes(int task, int flowIndex) {
+        return creditsByFlow.get(flowIndex).getFreeBytes(task);
     }
 
     void adjustCredits() {

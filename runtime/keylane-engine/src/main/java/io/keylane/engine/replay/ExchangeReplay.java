@@ -1,82 +1,204 @@
 package io.keylane.engine.replay;
 
-import io.keylane.engine.epoch.OutboxCodec;
-import io.keylane.engine.routing.ChunkSplitter;
-import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.EpochVector;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.flow.AdmissionTokenRing;
+import io.keylane.engine.flow.PendingBytes;
+import io.keylane.engine.keyed.RecordLocation;
+import io.keylane.protocol.LogReplay;
+import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
-import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.ExchangeMessage.RecordMark;
+import io.keylane.protocol.runtime.Environment;
 import io.keylane.stateclient.PageReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Sends the logged records that no receiver has committed to their new owners. Worker w reads the logs of the former workers s with
  * s % workerCount == w. One task has read each partition, so the order within each task's log is all that must be kept.
  *
+ * <p>Like a source, it obeys the receivers' grants and the admission token, and has a position at each barrier. So a log of any size
+ * fits any layout.
+ *
  * <p>Thread ownership: the main loop.
  */
 public final class ExchangeReplay {
-    private final ControlMessage.Assignment assignment;
-    private final EpochVector vector;
-    private final PageReader reader;
-    private final ChunkSplitter splitter;
-    private final Consumer<List<RecordChunk>> exchange;
-    private final Runnable onFinished;
-    private int unfinishedLogCount;
+    /** Each holds one page. */
+    private static final int MAX_OPEN_LOG_COUNT = 16;
 
-    public ExchangeReplay(
-            ControlMessage.Assignment assignment,
-            List<String> sourceNames,
-            PageReader reader,
-            Consumer<List<RecordChunk>> exchange,
-            Runnable onFinished) {
-        this.assignment = assignment;
-        this.vector = Objects.requireNonNull(assignment.parentVector());
-        this.reader = reader;
-        this.splitter = new ChunkSplitter(assignment.keyGroupOwners(), sourceNames, assignment.skippedRecords());
-        this.exchange = exchange;
-        this.onFinished = onFinished;
+    /** The replay at one barrier. {@code skippedCounts} are the totals of the attempt. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    public record Progress(long[] positions, List<RecordCount> skippedCounts) {
+        public static final Progress NONE = new Progress(new long[0], List.of());
     }
 
-    public void start(int workerIndex) {
-        for (int senderIndex = workerIndex;
-                senderIndex < vector.workers().size();
-                senderIndex += assignment.workers().size()) {
-            long lowestCursor = vector.getLowestCursor(senderIndex);
-            if (lowestCursor < vector.getWorkerEpoch(senderIndex)) {
-                for (int shard : vector.logShards().get(senderIndex)) {
-                    unfinishedLogCount++;
-                    readLog(senderIndex, shard, lowestCursor);
+    private record Flow(int task, int flowIndex) {}
+
+    private static final class ChunkBuilder {
+        final ByteWriter writer = new ByteWriter();
+        int recordCount;
+    }
+
+    private final Environment environment;
+    private final int[] keyGroupOwners;
+    private final List<String> sourceNames;
+    private final Set<RecordLocation> skippedLocations;
+    private final Set<RecordLocation> countedLocations = new HashSet<>();
+    private final ReplayTarget exchange;
+    private final AdmissionTokenRing ring;
+    private final AdmissionTokenRing.Participant participant;
+    private final Runnable onFinished;
+    private final long[] positions;
+    private final List<LogCursor> unfinishedLogs = new ArrayList<>();
+    private final ArrayDeque<Progress> closedEpochs = new ArrayDeque<>();
+
+    private List<RecordCount> skippedCounts = List.of();
+    private boolean isScheduled;
+    private boolean isPaused;
+    private boolean isFinished;
+
+    /** {@code onFinished} runs when the worker has sent its share. */
+    public ExchangeReplay(
+            Environment environment,
+            ControlMessage.Assignment assignment,
+            int workerIndex,
+            List<String> sourceNames,
+            PageReader reader,
+            AdmissionTokenRing ring,
+            ReplayTarget exchange,
+            Runnable onFinished) {
+        this.environment = environment;
+        this.keyGroupOwners = assignment.keyGroupOwners();
+        this.sourceNames = sourceNames;
+        this.exchange = exchange;
+        this.ring = ring;
+        this.onFinished = onFinished;
+        participant = ring.createParticipant(() -> environment.getMainLoop().execute(this::scheduleRecords));
+        skippedLocations = assignment.skippedRecords().stream()
+                .map(record -> new RecordLocation(record.source(), record.partition(), record.offset()))
+                .collect(Collectors.toSet());
+        LogReplay replay = Objects.requireNonNull(assignment.replay());
+        positions = replay.positions().clone();
+        int logIndex = 0;
+        for (int senderIndex = 0; senderIndex < replay.vector().workers().size(); senderIndex++) {
+            for (int shard : replay.vector().logShards().get(senderIndex)) {
+                if (senderIndex % assignment.workers().size() == workerIndex) {
+                    unfinishedLogs.add(
+                            new LogCursor(replay, logIndex, senderIndex, shard, reader, this::scheduleRecords));
                 }
+                logIndex++;
             }
         }
-        if (unfinishedLogCount == 0) {
+    }
+
+    /** Sends further records soon, as far as the grants permit. */
+    public void scheduleRecords() {
+        if (!isScheduled && !isFinished) {
+            isScheduled = true;
+            environment.getMainLoop().execute(() -> {
+                isScheduled = false;
+                if (!isPaused && !isFinished) {
+                    sendRecords();
+                }
+            });
+        }
+    }
+
+    public void setPaused(boolean shouldPause) {
+        isPaused = shouldPause;
+        scheduleRecords();
+    }
+
+    /** The exchange has closed its open epoch. */
+    public void recordBarrier() {
+        closedEpochs.addLast(new Progress(positions.clone(), skippedCounts));
+    }
+
+    /** Removes and returns the progress at the oldest barrier. */
+    public Progress takeProgress() {
+        return closedEpochs.removeFirst();
+    }
+
+    private void sendRecords() {
+        Map<Flow, ChunkBuilder> builders = new LinkedHashMap<>();
+        for (int index = 0; index < Math.min(MAX_OPEN_LOG_COUNT, unfinishedLogs.size()); ) {
+            LogCursor log = unfinishedLogs.get(index);
+            for (LoggedRecord record = log.peekRecord();
+                    record != null && tryAddRecord(record, builders);
+                    record = log.peekRecord()) {
+                log.removeRecord();
+            }
+            positions[log.getLogIndex()] = log.getPosition();
+            if (log.isFinished()) {
+                unfinishedLogs.remove(index);
+            } else {
+                index++;
+            }
+        }
+        List<RecordChunk> chunks = new ArrayList<>();
+        builders.forEach((flow, builder) -> chunks.add(new RecordChunk(
+                flow.task(),
+                exchange.getOpenEpoch(),
+                builder.writer.toByteArray(),
+                builder.recordCount,
+                flow.flowIndex())));
+        if (!chunks.isEmpty()) {
+            exchange.replayChunks(chunks);
+        }
+        isFinished = unfinishedLogs.isEmpty();
+        ring.setBeforeMark(participant, !isFinished && !ring.listMarks().isEmpty());
+        if (isFinished) {
+            exchange.finishReplay();
             onFinished.run();
         }
     }
 
-    private void readLog(int senderIndex, int shard, long afterEpoch) {
-        CheckpointId last = assignment.getShardParent(shard);
-        reader.readOutboxes(shard, afterEpoch, last, page -> {
-            page.outboxes().forEach(outbox -> replayEpoch(senderIndex, outbox));
-            if (page.throughEpoch() < last.epoch()) {
-                readLog(senderIndex, shard, page.throughEpoch());
-            } else if (--unfinishedLogCount == 0) {
-                onFinished.run();
-            }
-        });
+    private boolean tryAddRecord(LoggedRecord record, Map<Flow, ChunkBuilder> builders) {
+        RecordLocation location =
+                RecordLocation.decodeLocation(sourceNames, record.encodedPartition(), record.offset());
+        if (skippedLocations.contains(location)) {
+            countSkippedRecord(location);
+            return true;
+        }
+        var flow = new Flow(keyGroupOwners[record.keyHash() % keyGroupOwners.length], record.flowIndex());
+        ChunkBuilder builder = builders.get(flow);
+        long addedBytes =
+                builder == null ? 0 : PendingBytes.countRecords(builder.recordCount, builder.writer.getSize());
+        if (addedBytes > exchange.getFreeBytes(flow.task(), flow.flowIndex())
+                || participant.requestAdmission(exchange.getOpenEpoch()) == 0) {
+            return false;
+        }
+        participant.recordAdmission(1);
+        if (ring.isLimiting()
+                && ring.listMarks().contains(new RecordMark(record.encodedPartition(), record.offset()))) {
+            ring.recordMarkedRecord();
+        }
+        builder = builders.computeIfAbsent(flow, unused -> new ChunkBuilder());
+        builder.writer.writeBytes(record.chunk(), record.start(), record.length());
+        builder.recordCount++;
+        return true;
     }
 
-    private void replayEpoch(int senderIndex, StorageMessage.Outbox outbox) {
-        for (ExchangeLog.LoggedChunk chunk : ExchangeLog.readChunks(OutboxCodec.decodeExchangeLog(outbox.bytes()))) {
-            long cursor = vector.workers().get(chunk.receiverIndex()).getCursor(senderIndex);
-            if (outbox.epoch() > cursor) {
-                exchange.accept(splitter.splitRecords(
-                        chunk.records(), assignment.parent().epoch() + 1, chunk.flowIndex()));
-            }
+    /** A source record may have been logged for several operators. */
+    private void countSkippedRecord(RecordLocation location) {
+        if (countedLocations.add(location)) {
+            var count = new RecordCount(
+                    RecordOutcome.SKIPPED,
+                    location.source(),
+                    1,
+                    location.partition(),
+                    location.offset(),
+                    environment.getEpochMillis());
+            skippedCounts = RecordCount.addCounts(skippedCounts, List.of(count));
         }
     }
 }

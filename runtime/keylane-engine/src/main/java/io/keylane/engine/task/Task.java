@@ -135,6 +135,12 @@ public final class Task implements TaskInput, ExchangeReceiver {
     }
 
     @Override
+    public void setReplaying(boolean isReplaying) {
+        parts.budgets.setReplaying(isReplaying);
+        scheduleRound();
+    }
+
+    @Override
     public long getRecordCount(int keyGroup) {
         return parts.input.getRecordCount(keyGroup);
     }

@@ -36,6 +36,7 @@ final class TaskBudgets {
     private final StateClient client;
     private CheckpointId floor;
     private boolean isPaused;
+    private boolean isReplaying;
     private boolean isCacheFull;
     private long checkpointRequestEpoch;
 
@@ -59,6 +60,10 @@ final class TaskBudgets {
         isPaused = paused;
     }
 
+    void setReplaying(boolean replaying) {
+        isReplaying = replaying;
+    }
+
     /** Returns the part of the cache budget that loaded timers and collections use. */
     long getReservedCacheBytes() {
         return timers.getLoadedBytes() + collections.getLoadedBytes();
@@ -79,7 +84,8 @@ final class TaskBudgets {
 
     /** Returns whether the source of {@code flow} may be read, or its timers may become due. */
     boolean canAdmitNewWork(InputFlow flow) {
-        return flow.getFreeBytes() > 0
+        return !isReplaying
+                && flow.getFreeBytes() > 0
                 && executor.getPendingBytes() < limits.pendingRecordBytes()
                 && canReturnCredit(flow);
     }

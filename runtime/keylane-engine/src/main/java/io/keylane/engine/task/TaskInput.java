@@ -19,6 +19,9 @@ public interface TaskInput {
     /** Pauses or resumes sources, timers and the return of input credit. Barriers and received records continue. */
     void setPaused(boolean isPaused);
 
+    /** Pauses only the sources and timers, so that the task keeps granting credit. */
+    void setReplaying(boolean isReplaying);
+
     /** Returns the keyed records that one key group has received. Any thread may call it; the value may be slightly old. */
     long getRecordCount(int keyGroup);
 

@@ -3,7 +3,6 @@ package io.keylane.engine.worker;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.output.Publisher;
-import io.keylane.engine.replay.ExchangeReplay;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -44,6 +43,12 @@ final class Attempt {
     /** The epoch whose trigger memory pressure has asked for. */
     private long requestedEpoch;
 
+    /** Whether logged records are uncommitted on any worker. No new record may pass them, and all epochs are aligned. */
+    private boolean isReplaying;
+
+    /** The first checkpoint waits for the output through this epoch, which has ended the replay; 0 once that is reported. */
+    private long replayEndEpoch;
+
     private boolean isStopping;
     private boolean isPaused;
     private boolean isClosed;
@@ -64,7 +69,9 @@ final class Attempt {
                 (group, localIndex, exchangeIndex, log) ->
                         new TaskEventRelay(group, this, localIndex, exchangeIndex, log),
                 new PublisherEvents(),
-                this::handleDurableEpoch);
+                this::handleDurableEpoch,
+                this::requestTrigger);
+        isReplaying = assignment.replay() != null;
         router = new AttemptRouter(context.environment().getTransport(), components);
         reporter = new AttemptReporter(this, components, context.job());
         completedEpoch = assignment.parent().epoch();
@@ -77,9 +84,9 @@ final class Attempt {
         components.publisher.start();
         components.padding.padShards(
                 components.clientContext, assignment, components.listKeyGroups(), context.registry());
-        if (assignment.parentVector() != null) {
-            // The replay gets the first epoch for itself, so that no new record passes a logged one.
-            triggerEpochs(triggeredEpoch + 1);
+        if (components.replay != null) {
+            components.tasks.forEach(task -> task.setReplaying(true));
+            components.replay.scheduleRecords();
         }
     }
 
@@ -93,19 +100,7 @@ final class Attempt {
                             source, unused -> AlignmentTracker.forSource(source, assignment)));
         }
 
-        Runnable startGroups = () -> components.groups.forEach(TaskGroup::start);
-        if (assignment.parentVector() == null) {
-            startGroups.run();
-        } else {
-            // The tasks' first watermarks and barriers must follow the replayed records.
-            new ExchangeReplay(
-                            assignment,
-                            context.job().graphs().get(0).listSourceNames(),
-                            components.outboxReader,
-                            getExchange(0)::replayChunks,
-                            startGroups)
-                    .start(workerIndex);
-        }
+        components.groups.forEach(TaskGroup::start);
     }
 
     /** {@code isNowStopping} comes from the newest directive, which {@code directive} need not be. */
@@ -114,12 +109,19 @@ final class Attempt {
         isStopping = isNowStopping;
         components.publisher.setStopping(isStopping);
         components.stager.raiseCommonCommit(directive.completed());
+        if (isReplaying && !directive.isReplaying()) {
+            isReplaying = false;
+            replayEndEpoch = directive.completed().epoch();
+            components.collector.recordReplayCommit();
+            updatePause();
+            components.tasks.forEach(task -> task.setReplaying(false));
+        }
         updatePause();
         if (directive.completed().attempt() == assignment.attempt()) {
             completeEpochs(directive.getCommittedEpoch(workerIndex));
             getExchange(0).raiseCommittedEpochs(directive::getCommittedEpoch);
         }
-        getExchange(0).alignEpochs(directive.alignedEpoch());
+        getExchange(0).alignEpochs(isReplaying ? directive.triggeredEpoch() : directive.alignedEpoch());
         triggerEpochs(directive.triggeredEpoch());
     }
 
@@ -213,7 +215,11 @@ final class Attempt {
     }
 
     private void updatePause() {
-        boolean shouldPause = isStopping || failure != null || components.publisher.isOverBudget();
+        boolean isBlocked = failure != null || components.publisher.isOverBudget();
+        if (components.replay != null) {
+            components.replay.setPaused(isBlocked || isClosed);
+        }
+        boolean shouldPause = isBlocked || (isStopping && !isReplaying);
         if (shouldPause != isPaused) {
             isPaused = shouldPause;
             components.tasks.forEach(task -> task.setPaused(shouldPause));
@@ -254,7 +260,9 @@ final class Attempt {
                                 context.environment().getMainLoop().getNanos() - startNanos));
             }
             // The published epoch otherwise travels with the next report.
-            if (!isTakeoverReported || isStopping) {
+            boolean isReplayVisible = replayEndEpoch > 0 && components.publisher.getVisibleEpoch() >= replayEndEpoch;
+            replayEndEpoch = isReplayVisible ? 0 : replayEndEpoch;
+            if (!isTakeoverReported || isStopping || isReplayVisible) {
                 isTakeoverReported = true;
                 onReportChanged.run();
             }

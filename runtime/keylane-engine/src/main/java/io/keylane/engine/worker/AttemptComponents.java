@@ -9,6 +9,7 @@ import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.output.Publisher;
 import io.keylane.engine.replay.EpochPadding;
 import io.keylane.engine.replay.ExchangeLog;
+import io.keylane.engine.replay.ExchangeReplay;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.message.ControlMessage;
@@ -49,6 +50,10 @@ final class AttemptComponents {
     final EpochPadding padding = new EpochPadding();
     final EpochCollector collector;
     final PhaseRecorder phases;
+
+    /** Null if no record waits in the exchange log. */
+    final @Nullable ExchangeReplay replay;
+
     private final Map<Integer, TaskHandle> tasksByIndex = new LinkedHashMap<>();
 
     AttemptComponents(
@@ -57,7 +62,8 @@ final class AttemptComponents {
             int workerIndex,
             RelayFactory relays,
             Publisher.Listener publisherListener,
-            Consumer<List<TaskCheckpoint>> onDurableEpoch) {
+            Consumer<List<TaskCheckpoint>> onDurableEpoch,
+            Runnable onReplaySent) {
         this.assignment = assignment;
         Environment environment = context.environment();
         phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
@@ -129,8 +135,27 @@ final class AttemptComponents {
                 settings.publisher(),
                 publisherListener);
 
-        collector =
-                new EpochCollector(tasks.size(), assignment, stager, exchanges.get(0)::takeCursorLags, onDurableEpoch);
+        if (assignment.replay() == null) {
+            replay = null;
+        } else {
+            replay = new ExchangeReplay(
+                    environment,
+                    assignment,
+                    workerIndex,
+                    context.job().graphs().get(0).listSourceNames(),
+                    outboxReader,
+                    largeRecords.getTokenRing(),
+                    exchanges.get(0),
+                    onReplaySent);
+            exchanges.get(0).connectReplay(replay);
+        }
+        collector = new EpochCollector(
+                tasks.size(),
+                assignment,
+                stager,
+                exchanges.get(0)::takeCursorLags,
+                replay == null ? () -> ExchangeReplay.Progress.NONE : replay::takeProgress,
+                onDurableEpoch);
     }
 
     /** Returns the worker's key groups, in order. */
@@ -152,6 +177,9 @@ final class AttemptComponents {
         callReaders(ReplicaReader::close);
         stager.close();
         padding.close();
+        if (replay != null) {
+            replay.setPaused(true);
+        }
         tasks.forEach(task -> task.close(onTaskClosed));
         exchanges.forEach(Exchange::close);
         publisher.close();

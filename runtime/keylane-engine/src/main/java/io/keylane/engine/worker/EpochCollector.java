@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.replay.ExchangeReplay;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.SourcePosition;
@@ -23,6 +24,7 @@ final class EpochCollector {
     private final EpochStager stager;
     private final boolean isElastic;
     private final Supplier<int[]> takeCursorLags;
+    private final Supplier<ExchangeReplay.Progress> takeReplayProgress;
     private final Consumer<List<TaskCheckpoint>> onDurable;
     private final List<ArrayDeque<TaskCheckpoint>> checkpointsByTask = new ArrayList<>();
     private final ArrayDeque<EpochAcknowledgment> acknowledgments = new ArrayDeque<>();
@@ -32,6 +34,7 @@ final class EpochCollector {
 
     private long nextStagedEpoch;
     private long nextEpoch;
+    private boolean isReplayCommitted;
     private @Nullable EpochAcknowledgment committedAcknowledgment;
     private List<SourcePosition> completedPositions = List.of();
 
@@ -41,10 +44,12 @@ final class EpochCollector {
             ControlMessage.Assignment assignment,
             EpochStager stager,
             Supplier<int[]> takeCursorLags,
+            Supplier<ExchangeReplay.Progress> takeReplayProgress,
             Consumer<List<TaskCheckpoint>> onDurable) {
         this.stager = stager;
         this.onDurable = onDurable;
         this.takeCursorLags = takeCursorLags;
+        this.takeReplayProgress = takeReplayProgress;
         isElastic = assignment.isElastic();
         nextStagedEpoch = assignment.parent().epoch() + 1;
         nextEpoch = nextStagedEpoch;
@@ -63,6 +68,11 @@ final class EpochCollector {
         if (checkpointsByTask.stream().noneMatch(ArrayDeque::isEmpty)) {
             stageEpoch(checkpointsByTask.stream().map(ArrayDeque::removeFirst).toList());
         }
+    }
+
+    /** Later acknowledgments omit the positions of the replay. */
+    void recordReplayCommit() {
+        isReplayCommitted = true;
     }
 
     void completeCheckpoint(long epoch) {
@@ -123,13 +133,15 @@ final class EpochCollector {
         List<SourcePosition> positions =
                 checkpoints.stream().flatMap(part -> part.positions().stream()).toList();
         acknowledgedPositions.addLast(positions);
+        ExchangeReplay.Progress replay = takeReplayProgress.get();
         acknowledgments.addLast(new EpochAcknowledgment(
                 nextEpoch++,
                 placementVersion,
                 positions.stream().map(position -> position.withIdentity("")).toList(),
                 checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray(),
-                TaskCheckpoint.combineSummaries(checkpoints),
-                takeCursorLags.get()));
+                TaskCheckpoint.combineSummaries(checkpoints).addRecordCounts(replay.skippedCounts()),
+                takeCursorLags.get(),
+                isReplayCommitted ? new long[0] : replay.positions()));
         onDurable.accept(checkpoints);
     }
 }

@@ -144,19 +144,7 @@ public record PreparedJob(
     String computeFingerprint() {
         StringBuilder description = new StringBuilder();
         description.append(graphs.get(0).getMaxEventTimeLeadMillis()).append('\n');
-        for (GraphNode node : graphs.get(0).getNodes()) {
-            for (GraphNode.Edge input : node.inputs()) {
-                description
-                        .append(input.node().index())
-                        .append(' ')
-                        .append(
-                                input.sideOutput() == null
-                                        ? ""
-                                        : input.sideOutput().name())
-                        .append(' ');
-            }
-            description.append(describeOperation(node.operation())).append('\n');
-        }
+        description.append(describeShape());
         for (StateSchema schema : describeSchemas().stream()
                 .filter(declared -> !declared.isRemoved())
                 .toList()) {
@@ -174,6 +162,30 @@ public record PreparedJob(
         }
         return UUID.nameUUIDFromBytes(description.toString().getBytes(StandardCharsets.UTF_8))
                 .toString();
+    }
+
+    /** Returns a hash of all that an exchanged record refers to: the order of sources and operators, and the record formats. */
+    String computeExchangeFingerprint() {
+        return UUID.nameUUIDFromBytes(describeShape().getBytes(StandardCharsets.UTF_8))
+                .toString();
+    }
+
+    private String describeShape() {
+        StringBuilder description = new StringBuilder();
+        for (GraphNode node : graphs.get(0).getNodes()) {
+            for (GraphNode.Edge input : node.inputs()) {
+                description
+                        .append(input.node().index())
+                        .append(' ')
+                        .append(
+                                input.sideOutput() == null
+                                        ? ""
+                                        : input.sideOutput().name())
+                        .append(' ');
+            }
+            description.append(describeOperation(node.operation())).append('\n');
+        }
+        return description.toString();
     }
 
     /** Must precede each use of the destination of {@code graph}. It blocks. */

@@ -107,6 +107,10 @@ final class TaskHandle {
         callTask(target -> target.setPaused(isPaused), false);
     }
 
+    void setReplaying(boolean isReplaying) {
+        callTask(target -> target.setReplaying(isReplaying), true);
+    }
+
     int getTaskIndex() {
         return taskIndex;
     }

@@ -1,7 +1,6 @@
 package io.keylane.engine.worker;
 
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
@@ -12,25 +11,21 @@ import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
-import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
-import io.keylane.protocol.runtime.Transport;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
-import java.util.random.RandomGenerator;
 
 /**
  * The environment of a warm-up. Only reads of single entries leave the process. Segments are acknowledged and dropped,
  * and scans find nothing.
  */
-final class WarmUpEnvironment implements Environment, Transport {
-    private final Environment environment;
+final class WarmUpEnvironment extends ForwardingEnvironment {
     private final CheckpointId floor;
     private final BiConsumer<String, StorageMessage> responseHandler;
 
     /** {@code responseHandler} receives the local responses on the main loop. */
     WarmUpEnvironment(Environment environment, CheckpointId floor, BiConsumer<String, StorageMessage> responseHandler) {
-        this.environment = environment;
+        super(environment);
         this.floor = floor;
         this.responseHandler = responseHandler;
     }
@@ -42,15 +37,14 @@ final class WarmUpEnvironment implements Environment, Transport {
 
     @Override
     public boolean isConnected(String nodeName, TrafficClass trafficClass) {
-        return trafficClass != TrafficClass.REQUEST
-                || environment.getTransport().isConnected(nodeName, trafficClass);
+        return trafficClass != TrafficClass.REQUEST || super.isConnected(nodeName, trafficClass);
     }
 
     @Override
     public void sendMessage(String nodeName, Message message) {
         if (message instanceof ReadRequest read) {
             // The request's own floor may be a checkpoint of the warm-up, which storage would take for a committed one.
-            environment.getTransport().sendMessage(nodeName, new ReadRequest(read.client(), floor, read.reads()));
+            super.sendMessage(nodeName, new ReadRequest(read.client(), floor, read.reads()));
         } else if (message instanceof StageRequest stage) {
             int[] shards = stage.blocks().stream()
                     .flatMapToInt(block -> Arrays.stream(block.shards()))
@@ -66,41 +60,6 @@ final class WarmUpEnvironment implements Environment, Transport {
     @Override
     public void setHandler(MessageHandler handler) {
         throw new IllegalStateException("The worker receives the messages of its warm-up");
-    }
-
-    @Override
-    public void registerEndpoint(NodeEndpoint endpoint) {
-        environment.getTransport().registerEndpoint(endpoint);
-    }
-
-    @Override
-    public Transport getTransport() {
-        return this;
-    }
-
-    @Override
-    public NodeEndpoint getEndpoint() {
-        return environment.getEndpoint();
-    }
-
-    @Override
-    public EventLoop getMainLoop() {
-        return environment.getMainLoop();
-    }
-
-    @Override
-    public EventLoop createLoop(String name) {
-        return environment.createLoop(name);
-    }
-
-    @Override
-    public RandomGenerator createRandom() {
-        return environment.createRandom();
-    }
-
-    @Override
-    public long getEpochMillis() {
-        return environment.getEpochMillis();
     }
 
     private void sendResponse(String nodeName, StorageMessage response) {

@@ -113,7 +113,8 @@ public final class Worker implements MessageHandler {
                 false,
                 job.listSequentialSources(),
                 job.boundaries(),
-                job.getDestinationId());
+                job.getDestinationId(),
+                job.computeExchangeFingerprint());
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);

@@ -263,6 +263,7 @@ final class TaskCluster {
                         .collect(Collectors.toMap(
                                 source -> source, source -> new AlignmentPlan(List.of(), true, MergeProgress.INITIAL))),
                 false,
+                null,
                 null);
     }
 }

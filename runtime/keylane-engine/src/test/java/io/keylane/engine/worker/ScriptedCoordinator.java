@@ -76,6 +76,7 @@ final class ScriptedCoordinator implements MessageHandler {
                         ? Map.of()
                         : Map.of("input", new AlignmentPlan(List.of(boundary), false, MergeProgress.INITIAL)),
                 false,
+                null,
                 null);
         triggeredEpoch = completed.epoch();
     }
@@ -120,7 +121,8 @@ final class ScriptedCoordinator implements MessageHandler {
                                 historyId,
                                 assignment.jobInstanceId(),
                                 0,
-                                new int[0]));
+                                new int[0],
+                                false));
                 sendMessage(senderName, assignment);
             }
         }

@@ -43,6 +43,7 @@ public final class TestAssignments {
                 Map.of(),
                 Map.of(),
                 false,
+                null,
                 null);
     }
 }

@@ -18,7 +18,7 @@ public sealed interface BackupMessage extends Message {
      * How far a job's state has advanced.
      *
      * @param isHalted whether the job has stopped or failed, which only a new attempt ends; it orders otherwise equal positions
-     * @param partialCount orders the checkpoints that have the same {@code completed}
+     * @param epochOffset orders the checkpoints that have the same {@code completed}
      */
     record BackupPosition(
             int jobId,
@@ -27,7 +27,7 @@ public sealed interface BackupMessage extends Message {
             CheckpointId completed,
             int placementVersion,
             boolean isHalted,
-            long partialCount) {
+            long epochOffset) {
         public BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
             this(jobId, revision, attempt, completed, placementVersion, false, 0);
         }
@@ -44,7 +44,7 @@ public sealed interface BackupMessage extends Message {
         private boolean includesProgress(BackupPosition other) {
             return attempt >= other.attempt
                     && (completed.equals(other.completed)
-                            ? partialCount >= other.partialCount
+                            ? epochOffset >= other.epochOffset
                             : completed.isAfter(other.completed))
                     && placementVersion >= other.placementVersion;
         }

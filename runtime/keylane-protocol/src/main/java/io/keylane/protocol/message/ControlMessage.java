@@ -11,6 +11,8 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.KeyReport;
+import io.keylane.protocol.KnownLeads;
+import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
@@ -52,6 +54,7 @@ public sealed interface ControlMessage extends Message {
      * @param sequentialSources those of which one task reads all partitions
      * @param boundaries by source, its planned additions of partitions, ascending
      * @param destinationId identifies the system that the sinks have reached, or is empty
+     * @param exchangeFingerprint equal on workers that can read each other's exchanged records
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -68,7 +71,8 @@ public sealed interface ControlMessage extends Message {
             boolean hasHadAssignment,
             List<String> sequentialSources,
             Map<String, List<PartitionBoundary>> boundaries,
-            String destinationId)
+            String destinationId,
+            String exchangeFingerprint)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -111,7 +115,8 @@ public sealed interface ControlMessage extends Message {
                     hasHadAssignment,
                     sequentialSources,
                     newBoundaries,
-                    destinationId);
+                    destinationId,
+                    exchangeFingerprint);
         }
 
         public WorkerRegistration withAssignment() {
@@ -130,7 +135,8 @@ public sealed interface ControlMessage extends Message {
                     true,
                     sequentialSources,
                     boundaries,
-                    destinationId);
+                    destinationId,
+                    exchangeFingerprint);
         }
     }
 
@@ -184,6 +190,7 @@ public sealed interface ControlMessage extends Message {
      * @param positions the worker's source partitions at the barrier, without the identities, which the attempt has
      * @param taskWatermarks the effective watermark of each of the worker's tasks, in task order
      * @param cursorLags see {@link WorkerEpoch}
+     * @param replayPositions see {@link LogReplay}; empty after the replay, or without one
      */
     record EpochAcknowledgment(
             long epoch,
@@ -191,7 +198,8 @@ public sealed interface ControlMessage extends Message {
             List<SourcePosition> positions,
             long[] taskWatermarks,
             EpochSummary summary,
-            int[] cursorLags) {
+            int[] cursorLags,
+            long[] replayPositions) {
         public WorkerEpoch toWorkerEpoch() {
             return new WorkerEpoch(epoch, cursorLags);
         }
@@ -306,6 +314,7 @@ public sealed interface ControlMessage extends Message {
      * @param alignments how the attempt reads those sources
      * @param isElastic whether each worker may commit its epochs without the others
      * @param parentVector null if the last checkpoint is aligned. Otherwise {@code parent} follows its highest epoch, and is not committed
+     * @param replay null if no record waits in the exchange log
      */
     record Assignment(
             int jobId,
@@ -325,7 +334,8 @@ public sealed interface ControlMessage extends Message {
             Map<String, List<Integer>> formerPartitionCounts,
             Map<String, AlignmentPlan> alignments,
             boolean isElastic,
-            @Nullable EpochVector parentVector)
+            @Nullable EpochVector parentVector,
+            @Nullable LogReplay replay)
             implements ControlMessage {
         public AlignmentPlan getAlignment(String source) {
             return alignments.getOrDefault(source, AlignmentPlan.NONE);
@@ -369,7 +379,8 @@ public sealed interface ControlMessage extends Message {
                     formerPartitionCounts,
                     alignments,
                     isElastic,
-                    parentVector);
+                    parentVector,
+                    replay);
         }
     }
 
@@ -388,6 +399,7 @@ public sealed interface ControlMessage extends Message {
      * @param jobInstanceId empty if the job does not exist
      * @param alignedEpoch workers align their open epochs up to this one
      * @param workerLeads by worker, its committed epochs after {@code completed}; empty if the checkpoint is aligned
+     * @param isReplaying whether records wait in the exchange log of an earlier attempt, so that sources must not run
      */
     record WorkerDirective(
             long term,
@@ -399,7 +411,8 @@ public sealed interface ControlMessage extends Message {
             long historyId,
             String jobInstanceId,
             long alignedEpoch,
-            int[] workerLeads)
+            int[] workerLeads,
+            boolean isReplaying)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);
@@ -413,6 +426,7 @@ public sealed interface ControlMessage extends Message {
      * @param highestApplied the highest checkpoint that it has applied to any shard
      * @param laggingShards shards of its placement, as replica or learner, that cannot acknowledge new segments
      * @param missingShards those of them whose state at the last completed checkpoint the node does not have
+     * @param leads null unless the node knows of a commit that only some shards have
      */
     record StorageJobReport(
             int jobId,
@@ -421,7 +435,8 @@ public sealed interface ControlMessage extends Message {
             CheckpointId highestApplied,
             int[] laggingShards,
             int[] missingShards,
-            List<ShardSize> largeShards) {}
+            List<ShardSize> largeShards,
+            @Nullable KnownLeads leads) {}
 
     /** The size of a replica's runs. Nodes report it from {@code MIN_BYTES} on. */
     record ShardSize(int shard, long byteCount) {

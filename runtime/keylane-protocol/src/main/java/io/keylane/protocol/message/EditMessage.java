@@ -21,6 +21,12 @@ public sealed interface EditMessage extends Message {
         return TrafficClass.CONTROL;
     }
 
+    /** Offers a tool as the only worker of an attempt that replays the exchange log, and then stops the job. */
+    record ReplayRegistration(ControlMessage.WorkerRegistration registration) implements EditMessage {}
+
+    /** The heartbeat that follows a {@link ReplayRegistration}. */
+    record ReplayReport(ControlMessage.WorkerReport report) implements EditMessage {}
+
     /**
      * Makes an edit an import.
      *

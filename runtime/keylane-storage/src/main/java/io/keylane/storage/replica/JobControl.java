@@ -1,6 +1,7 @@
 package io.keylane.storage.replica;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.KnownLeads;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
 import io.keylane.protocol.ShardCommits;
@@ -276,7 +277,8 @@ public final class JobControl {
                                         || job.getProgress().getCommit(shard).isAfter(shard.getCommitted())))
                         .mapToInt(ShardReplica::getIndex)
                         .toArray(),
-                listLargeShards());
+                listLargeShards(),
+                findKnownLeads());
     }
 
     private List<ShardSize> listLargeShards() {
@@ -289,6 +291,19 @@ public final class JobControl {
                     .toList();
         }
         return largeShards;
+    }
+
+    private @Nullable KnownLeads findKnownLeads() {
+        ShardCommits directed = latestDirective.getCommits();
+        CheckpointId common = job.getProgress().getCommonCommit();
+        List<KnownLeads.ShardCommit> laterCommits = job.getShards().stream()
+                .filter(shard -> shard.getApplied().isAfter(common)
+                        && shard.getApplied().isAfter(directed.getCommit(shard.getIndex())))
+                .map(shard -> new KnownLeads.ShardCommit(shard.getIndex(), shard.getApplied()))
+                .toList();
+        return directed.leads().length == 0 && laterCommits.isEmpty()
+                ? null
+                : new KnownLeads(directed.common(), directed.sumLeads(), laterCommits);
     }
 
     private void addShardCommits(ShardCommits commits, boolean arePinsKnown) {

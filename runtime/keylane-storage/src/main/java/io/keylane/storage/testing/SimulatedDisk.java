@@ -119,10 +119,13 @@ public final class SimulatedDisk implements Disk, StoreProvider {
 
     @Override
     public long getFreeBytes() {
-        return capacityBytes
-                - files.values().stream()
-                        .mapToLong(file -> file.bytes.getSize())
-                        .sum();
+        // The sum would otherwise take a tenth of a random run.
+        return capacityBytes == Long.MAX_VALUE
+                ? capacityBytes
+                : capacityBytes
+                        - files.values().stream()
+                                .mapToLong(file -> file.bytes.getSize())
+                                .sum();
     }
 
     public int getSyncCount() {

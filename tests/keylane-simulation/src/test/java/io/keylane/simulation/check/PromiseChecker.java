@@ -13,6 +13,7 @@ import io.keylane.engine.model.Program;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNetwork;
@@ -88,7 +89,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                     P2, "checkpoint=%s is unaligned without checkpoint.mode=elastic", revision.getCompleted());
         }
         boolean isPartial = job != null
-                && revision.recoveryPoint().partialCount() > job.recoveryPoint().partialCount();
+                && revision.recoveryPoint().epochOffset() > job.recoveryPoint().epochOffset();
         if (job != null && !revision.recoveryPoint().isAligned()) {
             unalignedRecoveryCount +=
                     revision.attempt().number() > job.attempt().number() ? 1 : 0;
@@ -97,6 +98,11 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                     && !job.pins().contains(revision.getCompleted())) {
                 throw new PromiseViolation(P2, "The unaligned checkpoint=%s is pinned", revision.getCompleted());
             }
+        }
+        if (job != null
+                && job.jobId() == revision.jobId()
+                && !revision.getCompleted().equals(completed)) {
+            checkRecovery(job.recoveryPoint(), revision.recoveryPoint());
         }
         job = revision;
 
@@ -116,6 +122,21 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         if (revision.lifecycle() instanceof Lifecycle.Stopped && outputs.getUnpublishedCount() > 0) {
             throw new PromiseViolation(P3, "The job stopped with unpublishedCount=%d", outputs.getUnpublishedCount());
         }
+    }
+
+    /** A replay reads no input, and the output of all earlier input is visible before the first checkpoint of an attempt. */
+    private void checkRecovery(RecoveryPoint previous, RecoveryPoint next) {
+        if (next.replay() != null && !listOffsets(next).equals(listOffsets(previous))) {
+            throw new PromiseViolation(P2, "The replay at %s has read input", next.checkpoint());
+        } else if (next.replay() == null
+                && previous.replay() != null
+                && (!previous.replay().isFinished() || outputs.getUnpublishedCount() > 0)) {
+            throw new PromiseViolation(P3, "checkpoint=%s precedes the output of the replay", next.checkpoint());
+        }
+    }
+
+    private static List<Long> listOffsets(RecoveryPoint point) {
+        return point.positions().stream().map(SourcePosition::offset).toList();
     }
 
     /** Announces that a checkpoint of {@code attempt}, if it completes one, erases a key. */
@@ -247,7 +268,11 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         }
         completed = checkpoint;
         List<JobModel.ShardState> states = model.checkCheckpoint(
-                point.positions(), point.keyGroupWatermarks(), point.getEventTime(), observations, point.isAligned());
+                point.positions(),
+                point.keyGroupWatermarks(),
+                point.getEventTime(),
+                observations,
+                point.findLoggedVector() == null);
         for (int shard = 0; shard < shardCount; shard++) {
             expectedStates.put(new ShardCheckpoint(shard, commits.get(shard)), states.get(shard));
         }

@@ -75,8 +75,7 @@ public final class CheckedJob {
         return job != null
                 && job.instanceId().equals(expected.instanceId())
                 && job.getCompleted().equals(expected.getCompleted())
-                && job.recoveryPoint().partialCount()
-                        == expected.recoveryPoint().partialCount()
+                && job.recoveryPoint().epochOffset() == expected.recoveryPoint().epochOffset()
                 && job.attempt().number() >= expected.attempt().number()
                 && job.placement().version() >= expected.placement().version()
                 && !(job.lifecycle() instanceof Lifecycle.LogLost);

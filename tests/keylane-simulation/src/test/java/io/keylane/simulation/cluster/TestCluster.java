@@ -119,6 +119,14 @@ public final class TestCluster {
         return host;
     }
 
+    /** Starts the worker of a command that needs an aligned checkpoint. */
+    public WorkerHost startReplayTool() {
+        WorkerHost host = new WorkerHost(this, mainJob, "replay-" + exportCount++);
+        host.isReplayTool = true;
+        host.start();
+        return host;
+    }
+
     /** Starts a second job on one worker, if there is none. The methods that name no job concern the first. */
     public void startSecondJob() {
         if (secondJobWorkers.isEmpty()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CheckpointMode;
 import io.keylane.engine.worker.PreparedJob;
+import io.keylane.engine.worker.ReplayToolEnvironment;
 import io.keylane.engine.worker.Worker;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.message.ControlMessage;
@@ -26,6 +27,7 @@ public final class WorkerHost extends Host {
     private boolean isDestinationReachable = true;
     private boolean isRefused;
     private int processVersion;
+    boolean isReplayTool;
     private MeterRegistry meters = new SimpleMeterRegistry();
 
     WorkerHost(TestCluster cluster, CheckedJob job, String name) {
@@ -35,7 +37,7 @@ public final class WorkerHost extends Host {
         addLoopDelay("output", cluster.getConfiguration().maxPublishDelay());
         cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
             if (message instanceof ControlMessage.WorkerRegistration registration && senderName.equals(name)) {
-                job.versionsByFingerprint.putIfAbsent(registration.graphFingerprint(), processVersion);
+                job.versionsByFingerprint.putIfAbsent(registration.exchangeFingerprint(), processVersion);
             }
             return message;
         });
@@ -48,7 +50,7 @@ public final class WorkerHost extends Host {
         meters = new SimpleMeterRegistry();
         ClusterConfiguration configuration = cluster.getConfiguration();
         worker = new Worker(
-                node,
+                isReplayTool ? new ReplayToolEnvironment(node) : node,
                 TestCluster.COORDINATOR_ENDPOINTS,
                 PreparedJob.prepareJob(
                                 job.createProgram(
@@ -95,12 +97,17 @@ public final class WorkerHost extends Host {
 
     /** A worker for which no key group is left, or whose version is replaced, exits, and a supervisor restarts it. */
     private void handleRefusal(String reason) {
+        if (isReplayTool) {
+            retire();
+            isRefused = true;
+            return;
+        }
         EpochVector vector = job.getChecker().findJob() == null
                 ? null
-                : job.getChecker().findJob().recoveryPoint().vector();
+                : job.getChecker().findJob().recoveryPoint().findLoggedVector();
         if (vector != null && reason.contains(UNALIGNED_REFUSAL)) {
             // The operator follows the message.
-            job.version = job.versionsByFingerprint.get(vector.graphFingerprint());
+            job.version = job.versionsByFingerprint.get(vector.exchangeFingerprint());
             job.isRolledBack = true;
         }
         boolean isElastic =

@@ -36,6 +36,9 @@ final class ClusterTarget {
     @Nullable
     String jobName;
 
+    /** That of the job, once {@link #loadJob} has run. */
+    private @Nullable List<String> jobClassPath;
+
     /** Returns null for a deployment. */
     @Nullable
     LocalCluster findLocalCluster() {
@@ -60,13 +63,25 @@ final class ClusterTarget {
     void runOperation(StateOperation operation) throws IOException {
         LocalCluster cluster = findLocalCluster();
         if (cluster == null || cluster.isStarted()) {
-            operation.runOperation(createClient());
+            operation.runOperation(createClient().withReplayer(this::replayLog));
             return;
         }
         cluster.createMaintenance().runWithoutWorkers(() -> {
-            operation.runOperation(createClient());
+            operation.runOperation(createClient().withReplayer(this::replayLog));
             return cluster;
         });
+    }
+
+    private void replayLog(ClusterClient client) {
+        if (jobClassPath == null) {
+            loadJob(List.of());
+        }
+        LogReplayer.replayLog(client, loadWorkerConfiguration(), Objects.requireNonNull(jobClassPath));
+    }
+
+    private Configuration loadWorkerConfiguration() {
+        LocalCluster cluster = findLocalCluster();
+        return cluster != null ? cluster.loadConfiguration(cluster.findWorker(jobName)) : loadConfiguration();
     }
 
     /** Requires {@link #loadJob}, or the option. */
@@ -77,13 +92,13 @@ final class ClusterTarget {
     /** Returns the graph of the job that the configuration's workers run, and selects that job. */
     JobGraph loadJob(List<String> classPaths) {
         LocalCluster cluster = findLocalCluster();
-        Configuration configuration =
-                cluster != null ? cluster.loadConfiguration(cluster.findWorker(jobName)) : loadConfiguration();
+        Configuration configuration = loadWorkerConfiguration();
         jobName = Objects.requireNonNullElse(jobName, WorkerConfiguration.getJobName(configuration));
         String name = findCodeName(configuration);
         List<String> classPath = Jobs.overlayClassPath(
                 Jobs.resolveClassPath(classPaths),
                 cluster == null ? List.of() : cluster.readManifest().getClassPath(jobName));
+        jobClassPath = classPath;
         return WorkerConfiguration.confirmRemovals(
                 configuration,
                 Jobs.buildGraph(

@@ -130,10 +130,7 @@ public final class Jobs {
      * classes until the process ends.
      */
     public static URLClassLoader createClassLoader(List<String> classPath) {
-        List<String> entries = new ArrayList<>(classPath);
-        if (System.getProperty("keylane.home") != null) {
-            entries.addAll(Installation.getCurrent().listJobJars());
-        }
+        List<String> entries = appendJobJars(classPath);
         URL[] urls = new URL[entries.size()];
         try {
             for (int index = 0; index < urls.length; index++) {
@@ -143,6 +140,15 @@ public final class Jobs {
             throw new UncheckedIOException(exception);
         }
         return new URLClassLoader(urls, Jobs.class.getClassLoader());
+    }
+
+    /** Returns {@code classPath} and then the installed jobs, as a worker has them. */
+    public static List<String> appendJobJars(List<String> classPath) {
+        List<String> entries = new ArrayList<>(classPath);
+        if (System.getProperty("keylane.home") != null) {
+            entries.addAll(Installation.getCurrent().listJobJars());
+        }
+        return entries;
     }
 
     static List<String> listJars(Path directory) {

@@ -245,6 +245,7 @@ public final class StateEraser {
 
     /** The edit reads all timers of the keys' shards, so it may take as long as the purge. */
     private JobErasure eraseFromJob(String operator, List<byte[]> keys) throws IOException {
+        PinnedScan.awaitAlignedCheckpoint(client);
         return ToolSession.runEdit(
                 client,
                 jobName,

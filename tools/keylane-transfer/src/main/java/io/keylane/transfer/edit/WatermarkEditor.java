@@ -5,6 +5,7 @@ import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.transfer.editor.WatermarkLowering;
 import io.keylane.transfer.session.ToolSession;
+import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ public final class WatermarkEditor {
     public static WatermarkLowering.Result lowerWatermarks(ClusterClient client, String jobName, long watermark)
             throws IOException {
         ProgressReporter progress = new ProgressReporter("Lowering the watermark");
+        PinnedScan.awaitAlignedCheckpoint(client);
         return ToolSession.runEdit(client, jobName, QUEUE_TIMEOUT, progress, (session, editor, grant) -> {
             var lowering = new WatermarkLowering(editor, grant, watermark);
             CompletableFuture<WatermarkLowering.Result> step = session.submitStep(() -> lowering.startLowering()

@@ -2,6 +2,8 @@ package io.keylane.transfer.state;
 
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.coordinator.admin.OutputResponse;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
@@ -22,7 +24,7 @@ public final class PinnedScan {
     /** Repeats {@code action} on a new checkpoint if no replica can serve the pinned one. */
     public static <T> T runScan(ClusterClient client, Action<T> action) throws IOException {
         for (int pinCount = 1; ; pinCount++) {
-            try (var pin = new CheckpointPin(client);
+            try (var pin = pinAlignedCheckpoint(client);
                     var source = new RemotePageSource(client.getAccess(), pin.getCheckpoint())) {
                 try {
                     return action.scanCheckpoint(new CheckpointScanner(pin.getCheckpoint(), source, PAGE_TIMEOUT));
@@ -44,6 +46,33 @@ public final class PinnedScan {
     public static PinnedCheckpoint describeCheckpoint(ClusterClient client) {
         try (var pin = new CheckpointPin(client)) {
             return pin.getCheckpoint();
+        } catch (StartupException refusal) {
+            requireUnalignedCheckpoint(client, refusal);
+            return client.describeRecoveryPoint();
+        }
+    }
+
+    /** Returns when the job has had an aligned checkpoint, which a job without workers then still has. */
+    public static void awaitAlignedCheckpoint(ClusterClient client) {
+        if (client.describeOutput().isUnaligned()) {
+            pinAlignedCheckpoint(client).close();
+        }
+    }
+
+    private static CheckpointPin pinAlignedCheckpoint(ClusterClient client) {
+        try {
+            return new CheckpointPin(client);
+        } catch (StartupException refusal) {
+            requireUnalignedCheckpoint(client, refusal);
+            client.alignState();
+            return new CheckpointPin(client);
+        }
+    }
+
+    private static void requireUnalignedCheckpoint(ClusterClient client, StartupException refusal) {
+        OutputResponse output = client.describeOutput();
+        if (!output.isUnaligned() || output.isLogLost()) {
+            throw refusal;
         }
     }
 }

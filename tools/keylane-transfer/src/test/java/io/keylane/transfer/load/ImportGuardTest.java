@@ -359,7 +359,8 @@ class ImportGuardTest {
                 pendingEpochs,
                 instanceId.equals(IMPORTED_ID),
                 false,
-                List.of());
+                List.of(),
+                false);
     }
 
     /** Only stores progress, by instance id and stream index. */

@@ -216,7 +216,7 @@ public final class JobBackups {
                 job.getCompleted(),
                 job.placement().version(),
                 job.lifecycle().needsNewWorker() || job.lifecycle() instanceof Lifecycle.LogLost,
-                job.recoveryPoint().partialCount());
+                job.recoveryPoint().epochOffset());
     }
 
     private static List<String> listHolders(JobRecord job) {

@@ -9,6 +9,7 @@ import io.keylane.coordinator.state.StoredCheckpoint.Outcome;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.WorkerEpoch;
@@ -39,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Triggers are not replicated. The tracker learns those of other leaders from reports, and triggers nothing
  *       before each worker has reported.
- *   <li>The newest triggered epoch is never declined for a timeout, so however slow storage is, some checkpoint can
+ *   <li>A worker gets no trigger while it has twice {@code maxInProgressCount} open epochs. The history declines those of the
+ *       worker with the most.
+ *   <li>The newest epoch of that worker is never declined for a timeout, so however slow storage is, some checkpoint can
  *       complete.
  *   <li>While a worker still drains an epoch, no two consecutive epochs are declined. Epochs drain one after another, so
  *       each decline postpones the next commit by one drain.
@@ -94,6 +97,20 @@ public final class CheckpointTracker {
         return triggeredEpoch;
     }
 
+    /** Returns the epoch up to which a worker that has committed {@code committedEpoch} may close its epochs. */
+    public long limitTriggeredEpoch(long committedEpoch) {
+        return Math.min(triggeredEpoch, committedEpoch + getMaxOpenCount());
+    }
+
+    private long getMaxOpenCount() {
+        return 2L * settings.maxInProgressCount();
+    }
+
+    /** Returns the last epoch that all workers may close. An earlier leader may have had a higher limit. */
+    public long getCommonTriggeredEpoch(JobRecord job) {
+        return Math.max(limitTriggeredEpoch(job.getAttemptEpoch()), Math.min(triggeredEpoch, job.decidedEpoch() + 1));
+    }
+
     public long getAlignedEpoch() {
         return alignedEpoch;
     }
@@ -130,8 +147,11 @@ public final class CheckpointTracker {
     /** Returns false if the report permits no new command or trigger. */
     public boolean handleReport(int workerIndex, WorkerReport report, JobRecord job) {
         WorkerProgress worker = workers.get(workerIndex);
-        boolean isRoutine =
-                worker.isTakeoverComplete && report.failure() == null && !report.needsCheckpoint() && stopEpoch < 0;
+        boolean isRoutine = worker.isTakeoverComplete
+                && report.failure() == null
+                && !report.needsCheckpoint()
+                && stopEpoch < 0
+                && job.recoveryPoint().replay() == null;
         boolean wasAwaited = worker.acknowledgedEpoch <= job.decidedEpoch();
         worker.mergeReport(report, job.getWorkerEpoch(workerIndex));
         if (report.triggeredEpoch() > triggeredEpoch) {
@@ -165,7 +185,7 @@ public final class CheckpointTracker {
         long inProgressCount = triggeredEpoch - Math.max(leadingEpoch, job.decidedEpoch());
         long openCount = triggeredEpoch - leadingEpoch;
         boolean isAtLimit = inProgressCount >= settings.maxInProgressCount()
-                || (inProgressCount > 0 && openCount >= 2L * settings.maxInProgressCount());
+                || (inProgressCount > 0 && openCount >= getMaxOpenCount());
         if (isAtLimit || stopEpoch >= 0 || !haveAllReported()) {
             return false;
         }
@@ -205,7 +225,9 @@ public final class CheckpointTracker {
 
     /** Returns the commit of the highest acknowledged epochs, or null. */
     public @Nullable CompleteCheckpoint findCompletion(JobRecord job, boolean needsPin, boolean mayBePartial) {
-        if (workers.isEmpty() || !workers.stream().allMatch(worker -> worker.isTakeoverComplete)) {
+        if (workers.isEmpty()
+                || !workers.stream().allMatch(worker -> worker.isTakeoverComplete)
+                || isReplayOutputPending(job)) {
             return null;
         }
         long epoch = workers.stream()
@@ -225,6 +247,13 @@ public final class CheckpointTracker {
                         && (mayBePartial || completion.checkpoint().epoch() > job.decidedEpoch())
                 ? completion
                 : null;
+    }
+
+    /** The output of all input of the earlier attempts precedes the first checkpoint. */
+    private boolean isReplayOutputPending(JobRecord job) {
+        return job.recoveryPoint().replay() != null
+                && !job.isReplaying()
+                && getVisibleEpoch(job) < job.getCompleted().epoch();
     }
 
     private CompleteCheckpoint createCompletion(
@@ -255,22 +284,28 @@ public final class CheckpointTracker {
                 taskWatermarks,
                 placementVersion,
                 getPublishedEpoch(),
-                needsPin && isAligned,
+                needsPin && isAligned && !job.isReplaying(),
                 trigger.epochMillis(),
                 context.environment.getEpochMillis(),
                 getAgeMillis(trigger),
                 EpochSummary.combineSummaries(summaries),
                 getStreamPositions(),
                 getVisibleEpoch(job),
-                isAligned ? List.of() : workerEpochs);
+                isAligned ? List.of() : workerEpochs,
+                job.isReplaying()
+                        ? acknowledgments.stream()
+                                .map(EpochAcknowledgment::replayPositions)
+                                .reduce(LogReplay::mergePositions)
+                                .orElseThrow()
+                        : new long[0]);
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */
     public List<StoredCheckpoint> declineTimedOut(JobRecord job) {
         List<StoredCheckpoint> declined = new ArrayList<>();
         long endEpoch = workers.stream().anyMatch(worker -> worker.isDraining)
-                ? Math.min(triggeredEpoch, job.getAttemptEpoch() + 2)
-                : triggeredEpoch;
+                ? Math.min(getCommonTriggeredEpoch(job), job.getAttemptEpoch() + 2)
+                : getCommonTriggeredEpoch(job);
         for (long epoch = job.decidedEpoch() + 1; epoch < endEpoch && hasTimedOut(epoch); epoch++) {
             String reason =
                     "Not complete within %d ms: %s".formatted(settings.timeout().toMillis(), describeDelay(epoch));
@@ -281,7 +316,7 @@ public final class CheckpointTracker {
 
     /** Returns the outcomes of all checkpoints in progress, for the end of the attempt. */
     public List<StoredCheckpoint> declineAll(JobRecord job, String reason) {
-        return LongStream.rangeClosed(job.decidedEpoch() + 1, triggeredEpoch)
+        return LongStream.rangeClosed(job.decidedEpoch() + 1, getCommonTriggeredEpoch(job))
                 .mapToObj(epoch -> createDecline(job, epoch, reason))
                 .toList();
     }
@@ -384,7 +419,7 @@ public final class CheckpointTracker {
                 context.environment.getEpochMillis(),
                 List.of(),
                 reason,
-                job.hasAttemptCompletedCheckpoint() ? job.recoveryPoint().partialCount() : 0,
+                job.getEpochOffset(),
                 false,
                 false);
     }

@@ -107,19 +107,7 @@ public final class PinLeases {
             return;
         }
         getLease(point.checkpoint()).expiryNanos = computeExpiryNanos();
-        requests.remove()
-                .response()
-                .complete(new PinnedCheckpoint(
-                        job.jobId(),
-                        job.instanceId(),
-                        job.attempt().streamCount(),
-                        point.checkpoint(),
-                        point.positions(),
-                        job.storedCatalog(),
-                        job.placement(),
-                        point.keyGroupWatermarks(),
-                        point.getEventTime(),
-                        job.attempt().formerPartitionCounts()));
+        requests.remove().response().complete(describeCheckpoint(job));
     }
 
     private Lease getLease(CheckpointId pin) {
@@ -128,5 +116,20 @@ public final class PinLeases {
 
     private long computeExpiryNanos() {
         return context.clock.getNanos() + context.timeouts.pinLease().toNanos();
+    }
+
+    public static PinnedCheckpoint describeCheckpoint(JobRecord job) {
+        RecoveryPoint point = job.recoveryPoint();
+        return new PinnedCheckpoint(
+                job.jobId(),
+                job.instanceId(),
+                job.attempt().streamCount(),
+                point.checkpoint(),
+                point.positions(),
+                job.storedCatalog(),
+                job.placement(),
+                point.keyGroupWatermarks(),
+                point.getEventTime(),
+                job.attempt().formerPartitionCounts());
     }
 }

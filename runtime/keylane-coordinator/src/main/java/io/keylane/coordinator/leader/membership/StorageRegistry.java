@@ -12,6 +12,7 @@ import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
@@ -302,9 +303,10 @@ public final class StorageRegistry {
 
     /** Describes a node that has seen a commit that {@code job} lacks, or returns null. */
     public @Nullable String findNodeAhead(JobRecord job) {
+        ShardCommits commits = job.recoveryPoint().computeShardCommits();
         for (Node node : nodes.values()) {
             StorageJobReport report = findJobReport(node.report, job);
-            if (report != null && isAhead(report, job)) {
+            if (report != null && isAhead(report, job, commits)) {
                 return "storage node '%s' has attempt=%d, checkpoint=%s, placementVersion=%d"
                         .formatted(
                                 node.endpoint.name(),
@@ -316,9 +318,10 @@ public final class StorageRegistry {
         return recovery.findSuccessor(job);
     }
 
-    private static boolean isAhead(StorageJobReport report, JobRecord job) {
+    private static boolean isAhead(StorageJobReport report, JobRecord job, ShardCommits commits) {
         return report.highestAttempt() > job.attempt().number()
                 || report.highestApplied().isAfter(job.recoveryPoint().getHighestCommit())
+                || (report.leads() != null && report.leads().isAfter(commits))
                 || report.placementVersion() > job.placement().version();
     }
 
@@ -356,7 +359,8 @@ public final class StorageRegistry {
         for (JobRecord job : getJobsOfNode(report)) {
             StorageJobReport jobReport = findJobReport(report, job);
             if (jobReport == null
-                    || (jobReport.placementVersion() < job.placement().version() && !isAhead(jobReport, job))) {
+                    || (jobReport.placementVersion() < job.placement().version()
+                            && !isAhead(jobReport, job, job.recoveryPoint().computeShardCommits()))) {
                 context.sendMessage(report.endpoint().name(), new PlacementUpdate(job.jobId(), job.placement()));
             }
         }

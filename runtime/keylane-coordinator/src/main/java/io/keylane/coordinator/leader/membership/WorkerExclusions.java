@@ -85,7 +85,7 @@ public final class WorkerExclusions {
 
     public void updateExclusions(JobRecord job, CheckpointTracker tracker) {
         List<WorkerSession> sessions = workers.getAdmitted().stream()
-                .filter(session -> !session.isLeaving())
+                .filter(session -> !session.isLeaving() && !session.isReplayTool)
                 .toList();
         boolean isSettled = sessions.stream()
                         .allMatch(session ->

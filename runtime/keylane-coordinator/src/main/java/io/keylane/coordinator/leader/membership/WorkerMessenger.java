@@ -8,13 +8,15 @@ import io.keylane.protocol.message.ControlMessage.Dismissal;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.WarmUpAssignment;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the committed state of one job, and the leader's triggers, to the job's workers. */
 public final class WorkerMessenger {
-    /** The part of a directive that is not replicated. */
-    public record Progress(long triggeredEpoch, long alignedEpoch, boolean areSourcesPaused) {
-        public static final Progress NONE = new Progress(0, 0, false);
+    /** The part of a directive that is not replicated. {@code getTriggeredEpoch} is lower for a worker that lags. */
+    public record Progress(
+            ToLongFunction<WorkerSession> getTriggeredEpoch, long alignedEpoch, boolean areSourcesPaused) {
+        public static final Progress NONE = new Progress(session -> 0, 0, false);
     }
 
     private final LeaderContext context;
@@ -80,12 +82,13 @@ public final class WorkerMessenger {
                         context.getDirectiveTerm(),
                         context.allocateSequenceNumber(),
                         job == null ? 0 : job.attempt().number(),
-                        progress.triggeredEpoch(),
+                        progress.getTriggeredEpoch().applyAsLong(session),
                         job == null ? CheckpointId.INITIAL : job.getCompleted(),
                         progress.areSourcesPaused(),
                         context.state.getIdentity().historyId(),
                         job == null ? "" : job.instanceId(),
                         progress.alignedEpoch(),
-                        job == null ? new int[0] : job.recoveryPoint().computeWorkerLeads()));
+                        job == null ? new int[0] : job.recoveryPoint().computeWorkerLeads(),
+                        job != null && job.isReplaying()));
     }
 }

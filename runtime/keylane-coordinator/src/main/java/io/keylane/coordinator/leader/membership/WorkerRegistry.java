@@ -54,7 +54,7 @@ public final class WorkerRegistry {
     }
 
     /** Returns the session of the registered process, or null if that process has been replaced. */
-    public @Nullable WorkerSession handleRegistration(WorkerRegistration registration) {
+    public @Nullable WorkerSession handleRegistration(WorkerRegistration registration, boolean isReplayTool) {
         String name = registration.endpoint().name();
         WorkerSession session = sessions.get(name);
         if (session != null && session.incarnation != registration.incarnation()) {
@@ -72,6 +72,7 @@ public final class WorkerRegistry {
                     registration.taskCount());
         }
         session.registration = registration;
+        session.isReplayTool = isReplayTool;
         recordMessage(session);
         return session;
     }
@@ -126,8 +127,24 @@ public final class WorkerRegistry {
     /** Returns the admitted processes that neither leave nor are excluded. */
     public List<WorkerSession> getEligible() {
         return sessions.values().stream()
-                .filter(session -> session.isAdmitted && !session.isLeaving() && session.exclusion == null)
+                .filter(session -> session.isAdmitted
+                        && !session.isLeaving()
+                        && session.exclusion == null
+                        && !session.isReplayTool)
                 .toList();
+    }
+
+    /** Returns a command that should replay the exchange log of {@code job} because no worker will, or null. */
+    public @Nullable WorkerSession findReplayTool(JobRecord job) {
+        return sessions.values().stream()
+                .filter(session -> session.isReplayTool && session.isAdmitted && !session.isKnownTo(job))
+                .filter(tool -> !job.recoveryPoint().isAligned() && !hasResumingWorker(job))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public boolean isReplayToolRunning(JobRecord job) {
+        return sessions.values().stream().anyMatch(session -> session.isReplayTool && session.isMemberOf(job));
     }
 
     /** Returns whether a process that has started since {@code job} stopped or failed is about to resume it. */
@@ -162,7 +179,7 @@ public final class WorkerRegistry {
     /** Forgets and returns the processes that have left on request, and that no running attempt needs. */
     public List<WorkerSession> removeDepartedWorkers(@Nullable JobRecord job) {
         List<WorkerSession> departed = sessions.values().stream()
-                .filter(session -> session.isLeaving()
+                .filter(session -> (session.isLeaving() || session.isReplayTool)
                         && !session.detector.isAlive()
                         && (job == null || !job.lifecycle().isActive() || !session.isMemberOf(job)))
                 .toList();
@@ -247,12 +264,19 @@ public final class WorkerRegistry {
                             .formatted(discardedField));
             return;
         }
+        if (session.isReplayTool) {
+            decideToolAdmission(session, job);
+            return;
+        }
         if (job != null && job.lifecycle().needsNewWorker() && !session.isKnownTo(job)) {
             refuseSupersededWorkers(session, job);
         }
         int taskCount = registration.taskCount();
         boolean hasConflict = false;
         for (WorkerSession other : getAdmitted()) {
+            if (other.isReplayTool) {
+                continue;
+            }
             taskCount += other.taskCount;
             String conflict = null;
             if (!session.hasSameGraph(other)) {
@@ -282,7 +306,7 @@ public final class WorkerRegistry {
         if (!hasConflict && !canReadExchangeLog(session, job)) {
             refuseWorker(
                     session,
-                    ("job='%s' has ended at an unaligned checkpoint, whose logged records need the previous job graph and shared arguments."
+                    ("job='%s' has ended at an unaligned checkpoint, whose logged records need the previous operators and record formats."
                                     + " Start a worker of that version, and stop the job before you change it")
                             .formatted(registration.jobName()));
             return;
@@ -290,9 +314,23 @@ public final class WorkerRegistry {
         session.isAdmitted = !hasConflict;
     }
 
+    /** The replay runs the job's functions and publishes their output, so the command must not bring another version. */
+    private void decideToolAdmission(WorkerSession tool, @Nullable JobRecord job) {
+        String fingerprint = job == null ? "" : job.attempt().graphFingerprint();
+        tool.isAdmitted =
+                (fingerprint.isEmpty() || fingerprint.equals(tool.graphFingerprint)) && canReadExchangeLog(tool, job);
+        if (!tool.isAdmitted) {
+            refuseWorker(
+                    tool,
+                    "The job's code or arguments differ from those of its last workers. Start one of these workers, or use their class path");
+        }
+    }
+
     private static boolean canReadExchangeLog(WorkerSession session, @Nullable JobRecord job) {
-        EpochVector vector = job == null ? null : job.recoveryPoint().vector();
-        return vector == null || vector.graphFingerprint().equals(session.graphFingerprint);
+        EpochVector vector = job == null ? null : job.recoveryPoint().findLoggedVector();
+        return vector == null
+                || session.registration == null
+                || vector.exchangeFingerprint().equals(session.registration.exchangeFingerprint());
     }
 
     /** The idle processes of a stopped or failed job give way to a new process with another version or destination. */
@@ -344,7 +382,10 @@ public final class WorkerRegistry {
     private WorkerSession addSession(NodeEndpoint endpoint, long incarnation, String graphFingerprint, int taskCount) {
         WorkerSession session = new WorkerSession(context, endpoint, incarnation, graphFingerprint, taskCount);
         sessions.put(endpoint.name(), session);
-        context.environment.getTransport().registerEndpoint(endpoint);
+        // A command has no listener.
+        if (!endpoint.host().isEmpty()) {
+            context.environment.getTransport().registerEndpoint(endpoint);
+        }
         return session;
     }
 }

@@ -37,6 +37,9 @@ public final class WorkerSession {
     long assignmentNanos = -1;
 
     public WorkerPhase phase = WorkerPhase.COLD;
+
+    /** Whether the process is a command that only replays the exchange log, as the sole worker of an attempt. */
+    public boolean isReplayTool;
     /** When the process first reported that it leaves. */
     public long leaveNanos;
     /** When it was last sent a warm-up assignment, or -1. */

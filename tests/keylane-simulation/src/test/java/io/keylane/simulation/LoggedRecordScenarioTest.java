@@ -1,0 +1,124 @@
+package io.keylane.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.coordinator.CheckpointMode;
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.engine.task.TaskLimits;
+import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.RecordCount;
+import io.keylane.protocol.SkippedRecord;
+import io.keylane.protocol.format.KeyGroups;
+import io.keylane.simulation.CustomJobCluster.Event;
+import io.keylane.storage.runtime.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Records that fail their operator after a checkpoint has covered their offsets. */
+class LoggedRecordScenarioTest {
+    private static final WorkerSettings SETTINGS = WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24));
+
+    private static final class Echo implements KeyedFunction<String, Event, String> {
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<String> processRecord(String key, Event event, StateReader reader) {
+            return context -> {
+                if (event.text().equals("poison")) {
+                    throw new ArithmeticException("Injected");
+                }
+                context.emit(event.text());
+            };
+        }
+    }
+
+    private final CustomJobCluster cluster = new CustomJobCluster(
+            new Echo(),
+            1,
+            StorageSettings.DEFAULT,
+            CoordinatorSettings.Checkpoints.DEFAULTS.withMode(CheckpointMode.ELASTIC));
+
+    private String key = "";
+
+    @BeforeEach
+    void commitFirstRecord() {
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.startWorker("worker-1", SETTINGS);
+        cluster.runUntil(() -> cluster.getJobRecord() != null
+                && cluster.getJobRecord().attempt().workers().size() == 2);
+        key = findRemoteKey();
+        cluster.input.appendRecord(0, new Event(key, 0, "first"));
+        cluster.commitInput();
+        cluster.simulation.runFor(Duration.ofMillis(300));
+    }
+
+    @Test
+    void alignsCheckpointsOfIdleJob() {
+        assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isFalse();
+
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isTrue();
+    }
+
+    @Test
+    void refusesOtherOperatorsUntilLogIsReplayed() {
+        logPoisonRecord();
+        cluster.simulation.findRunningNode("worker-1").crash();
+        cluster.chainedFunction = new Echo();
+
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.runUntil(() -> !cluster.refusals.isEmpty());
+
+        assertThat(cluster.refusals.get(0)).contains("need the previous operators and record formats");
+    }
+
+    private void logPoisonRecord() {
+        Stream.of("before", "poison", "after").forEach(text -> cluster.input.appendRecord(0, new Event(key, 0, text)));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.countCommittedRecords()).isEqualTo(4);
+    }
+
+    @Test
+    void skipsAndCountsLoggedRecord() {
+        logPoisonRecord();
+
+        CompletableFuture<SkippedRecord> response = cluster.getLeader().skipRecord(null, "input", 0, 2);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(response).isCompleted();
+        assertThat(Stream.of(0, 1).flatMap(stream -> cluster.destination.getRecords(stream).stream()))
+                .containsExactly("first", "before", "after");
+        assertThat(cluster.getJobRecord().recoveryPoint().getRecordCounts())
+                .extracting(RecordCount::describeCount)
+                .containsExactly("1 skipped record in 'input', the last at partition=0, offset=2");
+    }
+
+    /** Returns a key of the worker that does not read the partition. Each worker has two tasks. */
+    private String findRemoteKey() {
+        var attempt = cluster.getJobRecord().attempt();
+        int[] owners = attempt.keyGroupOwners();
+        return IntStream.range(0, 100)
+                .mapToObj(index -> "key-" + index)
+                .filter(key -> {
+                    byte[] bytes = Serializers.STRING.toBytes(key);
+                    return owners[KeyGroups.hashKey(bytes, 0, bytes.length) % owners.length] / 2
+                            != attempt.partitions().get(0).task() / 2;
+                })
+                .findFirst()
+                .orElseThrow();
+    }
+}

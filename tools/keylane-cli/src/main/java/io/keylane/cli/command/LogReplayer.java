@@ -1,0 +1,98 @@
+package io.keylane.cli.command;
+
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.Polling;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.OutputResponse;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.engine.keyed.RedactedException;
+import io.keylane.launcher.process.Installation;
+import io.keylane.launcher.process.Jobs;
+import io.keylane.node.ClientEnvironment;
+import io.keylane.node.StartupException;
+import io.keylane.node.config.Configuration;
+import io.keylane.node.security.CertificateScope;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.worker.ReplayWorker;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a job that has crashed at an unaligned checkpoint to an aligned one with the same offsets, in this process. */
+final class LogReplayer {
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+    private LogReplayer() {}
+
+    static void replayLog(ClusterClient client, Configuration configuration, List<String> classPath) {
+        System.err.println("The job has no running worker. Applying the records that its last checkpoint has logged.");
+        var failure = new AtomicReference<String>();
+        ClusterAccess access = client.getAccess();
+        int crashedAttempt = client.getStatus().attempt();
+        try (var environment = ClientEnvironment.open(
+                access.securityDirectory(),
+                access.isTlsEnabled(),
+                cause -> failure.set(RedactedException.redactException(cause).toString()))) {
+            var worker = new ReplayWorker(
+                    environment,
+                    access.coordinators(),
+                    configuration,
+                    Jobs.appendJobJars(classPath).stream().map(Path::of).toList(),
+                    Installation.getCurrent().homeDirectory(),
+                    failure::set);
+            try (worker) {
+                awaitReplay(
+                        client,
+                        () -> failure.get() != null
+                                ? failure.get()
+                                : findJobFailure(client.getStatus(), crashedAttempt));
+            }
+        }
+    }
+
+    private static void awaitReplay(ClusterClient client, Supplier<@Nullable String> findFailure) {
+        for (OutputResponse output = client.describeOutput();
+                output.isUnaligned() && !hasWorker(client.getStatus());
+                output = client.describeOutput()) {
+            CheckpointId commit = output.checkpoint();
+            Polling.waitUntil(
+                    PROGRESS_TIMEOUT,
+                    () -> findFailure.get() != null
+                            || client.describeOutput().checkpoint().isAfter(commit));
+            String failure = findFailure.get();
+            if (failure != null) {
+                throw new StartupException("Cannot apply the job's logged records: " + failure);
+            } else if (!client.describeOutput().checkpoint().isAfter(commit)) {
+                throw new ClusterUnavailableException("No logged record was applied in %d s: %s"
+                        .formatted(
+                                PROGRESS_TIMEOUT.toSeconds(), client.getStatus().reason()));
+            }
+        }
+        // Leaving before the stop would count as the loss of a worker.
+        Polling.waitUntil(PROGRESS_TIMEOUT, () -> {
+            StatusResponse status = client.getStatus();
+            return status.jobState() == JobState.STOPPED
+                    || status.jobState() == JobState.FINISHED
+                    || status.jobState() == JobState.FAILED
+                    || hasWorker(status);
+        });
+    }
+
+    /** Returns whether a worker process has resumed the job meanwhile. */
+    private static boolean hasWorker(StatusResponse status) {
+        return status.jobState() == JobState.RUNNING
+                && status.workers().stream()
+                        .anyMatch(worker -> worker.isAlive()
+                                && worker.taskCount() > 0
+                                && !worker.name().startsWith(CertificateScope.TOOL_NAME_PREFIX));
+    }
+
+    private static @Nullable String findJobFailure(StatusResponse status, int crashedAttempt) {
+        return status.jobState() == JobState.FAILED && status.attempt() > crashedAttempt ? status.reason() : null;
+    }
+}
