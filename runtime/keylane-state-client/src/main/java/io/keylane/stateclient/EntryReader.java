@@ -7,30 +7,35 @@ import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.StorageMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads single entries, in one request per node and flush. Thread ownership: the client's loop. */
+/**
+ * Reads single entries, in one request per node and flush. A {@link SentBatch} tracks the first transmissions of its reads.
+ * Only a read that times out or fails gets a slot in the {@link RequestTable}, which repeats it.
+ *
+ * <pre>
+ * read id: sequence number of the batch, position, 0 | request id of the table, 1
+ * </pre>
+ *
+ * <p>Thread ownership: the client's loop.
+ */
 final class EntryReader {
     private static final int MAX_REQUEST_BYTES = 256 << 10;
+    private static final long NO_REQUEST = -1;
 
-    private static final int BATCH_SIZE = 128;
+    private record Read(SentBatch batch, int position) {}
 
     private final ClientContext context;
     private final ReplicaSelector selector;
     private final boolean isShared;
     private final LargeEntryReader largeEntryReader;
-    private final RequestTable<StateClient.Read> table;
+    private final RequestTable<Read> table;
 
     private final ResponseUrgency urgency;
     private final EntryCursor cursor = new EntryCursor();
-    private final long[] readIds = new long[BATCH_SIZE];
-    private final int[] cellOffsets = new int[BATCH_SIZE];
-    private final int[] cellLengths = new int[BATCH_SIZE];
-
-    /** Consumes the loads that only serve as prefetches. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
-
+    private final SentBatches batches = new SentBatches();
+    private final BatchSender sender = new BatchSender();
     private CheckpointId floor;
     private boolean isFlushScheduled;
     private boolean isClosed;
@@ -51,7 +56,7 @@ final class EntryReader {
                 context,
                 selector,
                 Math.multiplyExact(taskCount, context.settings().maxReadsInFlight()),
-                new BatchSender());
+                sender);
     }
 
     /** A replica may answer from any later checkpoint anyway, so the highest floor of all tasks suits each. */
@@ -65,10 +70,16 @@ final class EntryReader {
         return context.loop().getNanos();
     }
 
-    /** Adds a read to the next request for its node. A flush must follow. */
-    void startRead(StateClient.Read read, RemoteStateClient client, long nowNanos) {
-        urgency.countRead(read, 1);
-        table.startRequest(read.getShard(), read, client, nowNanos);
+    /** Adds each read to the next request for its node. A flush must follow. */
+    void startBatch(SentBatch batch) {
+        batches.addBatch(batch);
+        urgency.countBatch(batch, 1);
+        for (int position = 0; position < batch.nodeIds.length; position++) {
+            int shard = batch.getShard(position);
+            batch.nodeIds[position] = table.startWithoutSlot(shard, batch.startNanos);
+            long readId = ((batch.sequenceNumber << SentBatch.POSITION_BITS) | position) << 1;
+            sender.writeRead(batch.nodeIds[position], readId, shard, batch.getKey(position));
+        }
     }
 
     void addWaitingTasks(int count) {
@@ -91,6 +102,14 @@ final class EntryReader {
     }
 
     void handleSessionReset(String nodeName) {
+        for (SentBatch batch : batches.listBatches()) {
+            for (int position = 0; position < batch.nodeIds.length; position++) {
+                int nodeId = batch.nodeIds[position];
+                if (nodeId >= 0 && selector.getNode(nodeId).getName().equals(nodeName)) {
+                    getRequestId(batch, position);
+                }
+            }
+        }
         table.handleSessionReset(nodeName);
     }
 
@@ -100,13 +119,15 @@ final class EntryReader {
             selector.markStateOnDevice();
         }
         ByteReader results = new ByteReader(response.results());
+        if (response.status() == StorageMessage.Status.OK) {
+            deliverCells(results, arrivalNanos);
+        }
         while (results.getRemainingBytes() > 0 && !isClosed) {
-            if (response.status() == StorageMessage.Status.OK) {
-                completeBatch(results, arrivalNanos, nowNanos);
-            } else if (response.status() == StorageMessage.Status.TOO_LARGE) {
-                readLargeEntry(results.readVarLong(), results.readVarInt(), nowNanos);
-            } else {
-                table.handleRefusal(results.readVarLong(), nowNanos);
+            long requestId = findRequestId(results.readVarLong());
+            if (response.status() == StorageMessage.Status.TOO_LARGE) {
+                readLargeEntry(requestId, results.readVarInt(), nowNanos);
+            } else if (requestId != NO_REQUEST) {
+                table.handleRefusal(requestId, nowNanos);
             }
         }
         requestFlush();
@@ -124,64 +145,145 @@ final class EntryReader {
         }
     }
 
-    private StateClient.@Nullable Read completeRead(long readId, long arrivalNanos) {
-        StateClient.Read read = table.completeRequest(readId, arrivalNanos);
-        if (read != null) {
-            urgency.countRead(read, -1);
+    private void deliverCells(ByteReader results, long arrivalNanos) {
+        SentBatch lastBatch = null;
+        int answerCount = 0;
+        while (results.getRemainingBytes() > 0 && !isClosed) {
+            long readId = results.readVarLong();
+            cursor.readCell(results);
+            SentBatch batch = findBatch(readId);
+            int position = getPosition(readId);
+            if (batch != null && batch.nodeIds[position] >= 0) {
+                table.completeWithoutSlot(batch.nodeIds[position], batch.startNanos, arrivalNanos);
+            } else {
+                Read read = completeRequest(findRequestId(readId), arrivalNanos);
+                if (read == null) {
+                    continue;
+                }
+                batch = read.batch;
+                position = read.position;
+            }
+            if (batch != lastBatch) {
+                countAnswers(lastBatch, answerCount, arrivalNanos);
+                lastBatch = batch;
+                answerCount = 0;
+            }
+            answerCount++;
+            endRead(batch, position);
+            batch.deliverCell(position, results.getArray(), cursor.getCellOffset(), cursor.getCellLength());
         }
-        return read;
+        countAnswers(lastBatch, answerCount, arrivalNanos);
     }
 
-    private void readLargeEntry(long readId, int cellBytes, long nowNanos) {
-        StateClient.Read read = completeRead(readId, nowNanos);
+    private static void countAnswers(@Nullable SentBatch batch, int answerCount, long arrivalNanos) {
+        if (batch != null) {
+            batch.client.completeReads(answerCount, arrivalNanos - batch.startNanos);
+        }
+    }
+
+    /** Returns null for a repeated transmission, and if all reads of the batch have ended. */
+    private @Nullable SentBatch findBatch(long readId) {
+        return (readId & 1) == 0 ? batches.findBatch(readId >>> (SentBatch.POSITION_BITS + 1)) : null;
+    }
+
+    private static int getPosition(long readId) {
+        return (int) (readId >>> 1) & (SentBatch.MAX_READ_COUNT - 1);
+    }
+
+    /** Returns the table's id for a transmission, or {@link #NO_REQUEST}. */
+    private long findRequestId(long readId) {
+        if ((readId & 1) != 0) {
+            return readId >>> 1;
+        }
+        SentBatch batch = findBatch(readId);
+        int position = getPosition(readId);
+        return batch == null || batch.nodeIds[position] == SentBatch.ANSWERED
+                ? NO_REQUEST
+                : getRequestId(batch, position);
+    }
+
+    /** Gives an open read a slot, unless it has one. */
+    private long getRequestId(SentBatch batch, int position) {
+        if (batch.nodeIds[position] != SentBatch.HAS_SLOT) {
+            if (batch.requestIds.length == 0) {
+                batch.requestIds = new long[batch.nodeIds.length];
+            }
+            batch.requestIds[position] = table.addSlot(
+                    batch.getShard(position), new Read(batch, position), batch.nodeIds[position], batch.startNanos);
+            batch.nodeIds[position] = SentBatch.HAS_SLOT;
+        }
+        return batch.requestIds[position];
+    }
+
+    private @Nullable Read completeRequest(long requestId, long arrivalNanos) {
+        return requestId == NO_REQUEST ? null : table.completeRequest(requestId, arrivalNanos);
+    }
+
+    private void endRead(SentBatch batch, int position) {
+        batch.nodeIds[position] = SentBatch.ANSWERED;
+        if (--batch.openCount == 0) {
+            batches.removeBatch(batch);
+            urgency.countBatch(batch, -1);
+        }
+    }
+
+    private void readLargeEntry(long requestId, int cellBytes, long nowNanos) {
+        Read read = completeRequest(requestId, nowNanos);
         if (read == null) {
             return;
         }
-        RemoteStateClient client = table.getLastClient();
-        long startNanos = nowNanos - table.getLastLatencyNanos();
-        largeEntryReader.readEntry(new LargeEntryReader.Request(read, floor, cellBytes, (array, offset, length) -> {
-            if (client.completeRead(getNanos() - startNanos, getNanos())) {
-                read.handleCell(array, offset, length);
-            }
-            requestFlush();
-        }));
+        SentBatch batch = read.batch;
+        endRead(batch, read.position);
+        largeEntryReader.readEntry(new LargeEntryReader.Request(
+                batch.getShard(read.position),
+                batch.getKey(read.position),
+                floor,
+                cellBytes,
+                (array, offset, length) -> {
+                    countAnswers(batch, 1, getNanos());
+                    batch.deliverCell(read.position, array, offset, length);
+                    requestFlush();
+                }));
     }
 
-    /** Completes the next reads in several passes, so that their accesses to slots and requests overlap. */
-    private void completeBatch(ByteReader results, long arrivalNanos, long nowNanos) {
-        int resultCount = 0;
-        for (; resultCount < BATCH_SIZE && results.getRemainingBytes() > 0; resultCount++) {
-            readIds[resultCount] = results.readVarLong();
-            cursor.readCell(results);
-            cellOffsets[resultCount] = cursor.getCellOffset();
-            cellLengths[resultCount] = cursor.getCellLength();
-        }
-        int bits = 0;
-        for (int index = 0; index < resultCount; index++) {
-            StateClient.Read read = table.findRequest(readIds[index]);
-            bits += read == null ? 0 : read.getShard();
-        }
-        prefetchSink += bits;
-        for (int index = 0; index < resultCount && !isClosed; index++) {
-            StateClient.Read read = completeRead(readIds[index], arrivalNanos);
-            if (read != null && table.getLastClient().completeRead(table.getLastLatencyNanos(), nowNanos)) {
-                read.handleCell(results.getArray(), cellOffsets[index], cellLengths[index]);
-            }
-        }
-    }
-
-    private final class BatchSender implements RequestTable.Sender<StateClient.Read> {
+    private final class BatchSender implements RequestTable.Sender<Read> {
         private final List<ByteWriter> batchesByNodeId = new ArrayList<>();
 
         @Override
-        public void sendRequest(int nodeId, long requestId, StateClient.Read read) {
+        public void sendRequest(int nodeId, long requestId, Read read) {
+            writeRead(
+                    nodeId, (requestId << 1) | 1, read.batch.getShard(read.position), read.batch.getKey(read.position));
+        }
+
+        @Override
+        public void countRepetition(Read read, boolean isHedge) {
+            read.batch.client.getMeters().countRepetition(isHedge);
+        }
+
+        @Override
+        public long computeOldestAgeNanos(long nowNanos) {
+            SentBatch batch = batches.findFirstTimelyBatch();
+            return batch == null ? -1 : Math.max(0, nowNanos - batch.startNanos);
+        }
+
+        @Override
+        public void handleOldestTimeout(long nowNanos) {
+            SentBatch batch = Objects.requireNonNull(batches.findFirstTimelyBatch());
+            batches.markTimedOut(batch);
+            for (int position = 0; position < batch.nodeIds.length; position++) {
+                if (batch.nodeIds[position] >= 0) {
+                    table.handleTimeout(getRequestId(batch, position), nowNanos);
+                }
+            }
+        }
+
+        void writeRead(int nodeId, long readId, int shard, byte[] key) {
             while (batchesByNodeId.size() <= nodeId) {
                 batchesByNodeId.add(new ByteWriter());
             }
             ByteWriter batch = batchesByNodeId.get(nodeId);
-            byte[] key = read.getKey();
-            batch.writeVarLong(requestId);
-            batch.writeVarLong(read.getShard());
+            batch.writeVarLong(readId);
+            batch.writeVarLong(shard);
             batch.writeSizedBytes(key, 0, key.length);
             if (batch.getSize() >= MAX_REQUEST_BYTES) {
                 sendBatch(nodeId);
@@ -193,6 +295,7 @@ final class EntryReader {
             for (int nodeId = 0; nodeId < batchesByNodeId.size(); nodeId++) {
                 sendBatch(nodeId);
             }
+            batches.markFlushed(getNanos());
             urgency.updateUrgency(table);
         }
 

@@ -21,7 +21,8 @@ final class LargeEntryReader {
     }
 
     /** {@code cellBytes} is the size that a replica has reported. */
-    record Request(StateClient.Read read, CheckpointId floor, int cellBytes, CellHandler handler) {}
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Request(int shard, byte[] key, CheckpointId floor, int cellBytes, CellHandler handler) {}
 
     private final PageReader pageReader;
     private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
@@ -40,9 +41,9 @@ final class LargeEntryReader {
         while (!waitingRequests.isEmpty() && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
             Request request = waitingRequests.removeFirst();
             inFlightBytes += request.cellBytes;
-            byte[] key = request.read.getKey();
+            byte[] key = request.key;
             pageReader.scanEntries(
-                    request.read.getShard(),
+                    request.shard,
                     request.floor,
                     false,
                     key,

@@ -189,7 +189,7 @@ public final class PageReader {
     private void startWaitingRequests(long nowNanos) {
         while (!waitingRequests.isEmpty() && !table.isFull()) {
             PageRequest request = waitingRequests.removeFirst();
-            table.startRequest(request.shard(), request, null, nowNanos);
+            table.startRequest(request.shard(), request, nowNanos);
         }
         table.flushRequests(nowNanos);
     }

@@ -2,27 +2,25 @@ package io.keylane.stateclient;
 
 import io.keylane.protocol.CheckpointId;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 
 /** One task's share of a {@link ReplicaReader}: its limit of reads in flight and its meters. */
 final class RemoteStateClient implements StateClient {
     /** The latency of one in this many reads is recorded. */
     private static final int LATENCY_SAMPLE_INTERVAL = 61;
 
-    private static final int PREFETCH_COUNT = 64;
-
     private final int maxReadsInFlight;
     private final EntryReader entryReader;
     private final PageReader pageReader;
     private final ClientMeters meters;
-    private ArrayDeque<Read> waitingReads = new ArrayDeque<>();
-    /** Consumes the loads that only serve as prefetches. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
+    private final ArrayDeque<ReadBatch> waitingBatches = new ArrayDeque<>();
+
+    /** The next read of the first waiting batch. */
+    private int nextReadIndex;
 
     private long startedReadCount;
     private long completedReadCount;
-    private boolean isWaitingForSlots;
+    private long nextSampleCount;
+    private boolean needsFlush;
     private boolean isClosed;
 
     RemoteStateClient(int maxReadsInFlight, EntryReader entryReader, PageReader pageReader, ClientMeters meters) {
@@ -33,19 +31,17 @@ final class RemoteStateClient implements StateClient {
     }
 
     @Override
-    public void readEntry(Read read) {
-        waitingReads.addLast(read);
+    public void readEntries(ReadBatch batch) {
+        // The keys are still in the processor's cache.
+        waitingBatches.addLast(batch);
+        startWaitingReads();
+        needsFlush = true;
     }
 
     @Override
     public void flushReads() {
-        if (!waitingReads.isEmpty() && !isClosed) {
-            int readCount = waitingReads.size();
-            startWaitingReads(entryReader.getNanos());
-            if (!isWaitingForSlots) {
-                // A store into an old array would cost a memory fence.
-                waitingReads = new ArrayDeque<>(readCount);
-            }
+        if (needsFlush && !isClosed) {
+            needsFlush = false;
             meters.recordPeakInFlight(getInFlightCount());
             entryReader.requestFlush();
         }
@@ -96,42 +92,37 @@ final class RemoteStateClient implements StateClient {
         return meters;
     }
 
-    /** Accounts for an answered read, and returns whether its callback may run. The caller flushes afterwards. */
-    boolean completeRead(long latencyNanos, long nowNanos) {
-        if (completedReadCount++ % LATENCY_SAMPLE_INTERVAL == 0) {
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Accounts for answered reads. The caller flushes afterwards. */
+    void completeReads(int readCount, long latencyNanos) {
+        completedReadCount += readCount;
+        for (; nextSampleCount < completedReadCount; nextSampleCount += LATENCY_SAMPLE_INTERVAL) {
             meters.recordReadLatency(latencyNanos);
         }
-        if (isWaitingForSlots && !isClosed) {
-            startWaitingReads(nowNanos);
-        }
-        meters.updateReadCounts(getInFlightCount(), startedReadCount);
-        return !isClosed;
+        startWaitingReads();
     }
 
     private long getInFlightCount() {
         return startedReadCount - completedReadCount;
     }
 
-    /** Loads the next reads and their keys in a short loop, so that the cache misses overlap. */
-    private void prefetchWaitingReads() {
-        int bits = 0;
-        Iterator<Read> reads = waitingReads.iterator();
-        for (int count = 0; count < PREFETCH_COUNT && reads.hasNext(); count++) {
-            Read read = reads.next();
-            bits += read.getShard() + read.getKey().length;
-        }
-        prefetchSink += bits;
-    }
-
-    private void startWaitingReads(long nowNanos) {
-        while (!waitingReads.isEmpty() && getInFlightCount() < maxReadsInFlight) {
-            if (startedReadCount % PREFETCH_COUNT == 0) {
-                prefetchWaitingReads();
+    private void startWaitingReads() {
+        while (!waitingBatches.isEmpty() && getInFlightCount() < maxReadsInFlight && !isClosed) {
+            ReadBatch batch = waitingBatches.getFirst();
+            int readCount = (int) Math.min(
+                    Math.min(SentBatch.MAX_READ_COUNT, batch.getReadCount() - nextReadIndex),
+                    maxReadsInFlight - getInFlightCount());
+            entryReader.startBatch(new SentBatch(batch, nextReadIndex, readCount, this, entryReader.getNanos()));
+            startedReadCount += readCount;
+            nextReadIndex += readCount;
+            if (nextReadIndex == batch.getReadCount()) {
+                waitingBatches.removeFirst();
+                nextReadIndex = 0;
             }
-            entryReader.startRead(waitingReads.removeFirst(), this, nowNanos);
-            startedReadCount++;
         }
-        isWaitingForSlots = !waitingReads.isEmpty();
         meters.updateReadCounts(getInFlightCount(), startedReadCount);
     }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * transmission, so a late or duplicate response cannot complete a later request. Slots wait in one FIFO queue per
  * timeout count. All slots of a queue have the same timeout, so one timer serves the table.
  *
+ * <p>A sender may track first transmissions itself, and request a slot only for those that time out or fail.
+ *
  * <p>Thread ownership: the client's loop.
  */
 final class RequestTable<T> {
@@ -23,6 +25,16 @@ final class RequestTable<T> {
         void sendRequest(int nodeId, long requestId, T request);
 
         default void flushRequests() {}
+
+        default void countRepetition(T request, boolean isHedge) {}
+
+        /** Returns the age of the oldest request without a slot, or a negative number if there is none. */
+        default long computeOldestAgeNanos(long nowNanos) {
+            return -1;
+        }
+
+        /** Calls {@link #addSlot} and {@link #handleTimeout(long, long)} for the oldest requests without a slot. */
+        default void handleOldestTimeout(long nowNanos) {}
     }
 
     private static final int QUEUE_COUNT = 9;
@@ -44,10 +56,6 @@ final class RequestTable<T> {
 
         @Nullable
         T request;
-
-        /** The task that counts the request, if any. */
-        @Nullable
-        RemoteStateClient client;
 
         int shard;
         int firstNodeId;
@@ -85,11 +93,11 @@ final class RequestTable<T> {
     private final BitSet usedSlots = new BitSet();
     private Slot<T>[] slots = createSlotArray();
     private int nextSlotIndex;
+    private int usedSlotCount;
     private int requestCount;
     private int timedOutCount;
     private double timedOutShare;
-    private @Nullable RemoteStateClient lastClient;
-    private long lastLatencyNanos;
+
     private EventLoop.@Nullable ScheduledAction timer;
     private long timerDeadlineNanos;
 
@@ -112,44 +120,40 @@ final class RequestTable<T> {
         return timedOutCount > 0 || (requestCount > 0 && requestCount * timedOutShare < MIN_EXPECTED_TIMEOUT_COUNT);
     }
 
-    /** Returns the client of the request that completed last, which must have had one. */
-    RemoteStateClient getLastClient() {
-        return Objects.requireNonNull(lastClient);
-    }
-
-    /** Returns the latency of the request that completed last, including its hedges and retries. */
-    long getLastLatencyNanos() {
-        return lastLatencyNanos;
-    }
-
     /** Starts a request. The table must not be full, and {@link #flushRequests} must follow. */
-    void startRequest(int shard, T request, @Nullable RemoteStateClient client, long nowNanos) {
+    void startRequest(int shard, T request, long nowNanos) {
+        int nodeId = startWithoutSlot(shard, nowNanos);
+        sender.sendRequest(nodeId, addSlot(shard, request, nodeId, nowNanos), request);
+    }
+
+    /** Counts a request that the caller sends and tracks, and returns the id of its node. */
+    int startWithoutSlot(int shard, long nowNanos) {
+        requestCount++;
+        budget.recordRequest();
+        return selector.selectFirstNode(shard, nowNanos);
+    }
+
+    void completeWithoutSlot(int nodeId, long startNanos, long nowNanos) {
+        recordFirstAnswer(nodeId, nowNanos - startNanos, false, nowNanos);
+        countCompletion(0);
+    }
+
+    /** Takes over a request of {@link #startWithoutSlot}, and returns the id that stands for its first transmission. */
+    long addSlot(int shard, T request, int nodeId, long startNanos) {
         Slot<T> slot = allocateSlot();
         slot.request = request;
         slot.shard = shard;
-        slot.firstNodeId = selector.selectFirstNode(shard, nowNanos);
-        slot.lastNodeId = slot.firstNodeId;
+        slot.firstNodeId = nodeId;
+        slot.lastNodeId = nodeId;
         slot.transmission = 0;
         slot.timeoutCount = 0;
         slot.refusalCount = 0;
-        if (slot.client != client) {
-            slot.client = client;
-        }
         slot.hasUsedBudget = false;
         slot.isUnsent = false;
-        slot.startNanos = nowNanos;
-        slot.queuedNanos = nowNanos;
+        slot.startNanos = startNanos;
+        slot.queuedNanos = startNanos;
         queues.addSlot(0, slot.index);
-        requestCount++;
-        budget.recordRequest();
-        sender.sendRequest(slot.firstNodeId, slot.firstRequestId, request);
-    }
-
-    /** Returns the request, or null if it has ended. */
-    @Nullable
-    T findRequest(long requestId) {
-        Slot<T> slot = findSlot(requestId);
-        return slot == null ? null : slot.request;
+        return slot.firstRequestId;
     }
 
     /** Ends the request with an answer and returns it, or returns null if it has already ended. */
@@ -160,30 +164,18 @@ final class RequestTable<T> {
         if (slot == null) {
             return null;
         }
-        lastLatencyNanos = nowNanos - slot.startNanos;
         if (requestId == slot.firstRequestId) {
-            policy.recordLatency(lastLatencyNanos);
-            NodeHealth node = selector.getNode(slot.firstNodeId);
-            node.recordAnswer(nowNanos);
-            if (slot.timeoutCount == 0) {
-                node.recordHit(nowNanos, policy.getHedgeDelayNanos());
-            }
+            recordFirstAnswer(slot.firstNodeId, nowNanos - slot.startNanos, slot.timeoutCount > 0, nowNanos);
         } else if (slot.hasUsedBudget) {
             budget.refundHedge();
         }
-
-        int timedOutRequests = Math.min(1, slot.timeoutCount);
-        timedOutCount -= timedOutRequests;
-        timedOutShare += TIMED_OUT_SHARE_WEIGHT * (timedOutRequests - timedOutShare);
-        if (lastClient != slot.client) {
-            lastClient = slot.client;
-        }
+        countCompletion(Math.min(1, slot.timeoutCount));
         T request = slot.request;
         slot.request = null;
         slot.firstRequestId += generationIncrement;
         queues.removeSlot(slot.index);
         usedSlots.clear(slot.index);
-        requestCount--;
+        usedSlotCount--;
         return request;
     }
 
@@ -213,7 +205,7 @@ final class RequestTable<T> {
     /** Sends what was buffered, and schedules the timer for the earliest timeout. */
     void flushRequests(long nowNanos) {
         sender.flushRequests();
-        long delayNanos = Long.MAX_VALUE;
+        long delayNanos = getRemainingNanosWithoutSlot(nowNanos);
         for (int queue = 0; queue < QUEUE_COUNT; queue++) {
             delayNanos = Math.min(delayNanos, getRemainingNanos(queue, nowNanos));
         }
@@ -236,9 +228,36 @@ final class RequestTable<T> {
         }
     }
 
+    void handleTimeout(long requestId, long nowNanos) {
+        handleTimeout(Objects.requireNonNull(findSlot(requestId)), nowNanos);
+    }
+
+    private void recordFirstAnswer(int nodeId, long latencyNanos, boolean hasTimedOut, long nowNanos) {
+        policy.recordLatency(latencyNanos);
+        NodeHealth node = selector.getNode(nodeId);
+        node.recordAnswer(nowNanos);
+        if (!hasTimedOut) {
+            node.recordHit(nowNanos, policy.getHedgeDelayNanos());
+        }
+    }
+
+    private void countCompletion(int timedOutRequestCount) {
+        requestCount--;
+        timedOutCount -= timedOutRequestCount;
+        timedOutShare += TIMED_OUT_SHARE_WEIGHT * (timedOutRequestCount - timedOutShare);
+    }
+
+    private long getRemainingNanosWithoutSlot(long nowNanos) {
+        long ageNanos = sender.computeOldestAgeNanos(nowNanos);
+        return ageNanos < 0 ? Long.MAX_VALUE : policy.getTimeoutNanos(0) - ageNanos;
+    }
+
     private void handleTimeouts() {
         timer = null;
         long nowNanos = loop.getNanos();
+        while (getRemainingNanosWithoutSlot(nowNanos) <= 0) {
+            sender.handleOldestTimeout(nowNanos);
+        }
         for (int queue = 0; queue < QUEUE_COUNT; queue++) {
             while (getRemainingNanos(queue, nowNanos) <= 0) {
                 handleTimeout(slots[queues.getFirstSlot(queue)], nowNanos);
@@ -295,14 +314,13 @@ final class RequestTable<T> {
     }
 
     private void resendRequest(Slot<T> slot, int nodeId, boolean isHedge) {
-        if (slot.client != null) {
-            slot.client.getMeters().countRepetition(isHedge);
-        }
+        T request = Objects.requireNonNull(slot.request);
+        sender.countRepetition(request, isHedge);
         slot.isUnsent = false;
         slot.lastNodeId = nodeId;
         slot.transmission = slot.transmission % TRANSMISSION_MASK + 1;
         policy.recordRepetition(slot.getLastRequestId(), loop.getNanos());
-        sender.sendRequest(nodeId, slot.getLastRequestId(), Objects.requireNonNull(slot.request));
+        sender.sendRequest(nodeId, slot.getLastRequestId(), request);
     }
 
     private void requeueSlot(Slot<T> slot, long nowNanos) {
@@ -330,7 +348,7 @@ final class RequestTable<T> {
 
     /** Takes the free slots in rotation, so that consecutive requests are adjacent in memory. */
     private Slot<T> allocateSlot() {
-        if (requestCount == slots.length) {
+        if (usedSlotCount++ == slots.length) {
             addSlots();
         }
         int slotIndex = usedSlots.nextClearBit(nextSlotIndex);

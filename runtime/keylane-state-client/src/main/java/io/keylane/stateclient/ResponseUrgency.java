@@ -13,7 +13,7 @@ final class ResponseUrgency {
     private final EventLoop loop;
 
     private int waitingTaskCount;
-    private int urgentReadCount;
+    private int urgentBatchCount;
     private volatile boolean isUrgent;
 
     ResponseUrgency(EventLoop loop) {
@@ -29,14 +29,14 @@ final class ResponseUrgency {
         waitingTaskCount += count;
     }
 
-    /** {@code count} is 1 at the start of {@code read}, and -1 at its end. */
-    void countRead(StateClient.Read read, int count) {
-        urgentReadCount += read.isUrgent() ? count : 0;
+    /** {@code count} is 1 at the start of {@code batch}, and -1 at its end. */
+    void countBatch(SentBatch batch, int count) {
+        urgentBatchCount += batch.isUrgent ? count : 0;
     }
 
     void updateUrgency(RequestTable<?> table) {
         boolean wasUrgent = isUrgent;
-        if (wasUrgent != (urgentReadCount > 0 || (waitingTaskCount > 0 && table.mayDrainBeforeTimeout()))) {
+        if (wasUrgent != (urgentBatchCount > 0 || (waitingTaskCount > 0 && table.mayDrainBeforeTimeout()))) {
             isUrgent = !wasUrgent;
             if (!wasUrgent) {
                 // Any action makes the loop run its mailbox first.

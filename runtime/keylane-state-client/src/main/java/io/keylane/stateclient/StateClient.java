@@ -10,28 +10,14 @@ import io.keylane.protocol.CheckpointId;
  * made the request. No callback runs after {@link #close}.
  */
 public interface StateClient {
-    /** One read. */
-    interface Read {
-        int getShard();
-
-        byte[] getKey();
-
-        /** Returns false if only the end of an epoch or waiting input depends on when the cell arrives. */
-        default boolean isUrgent() {
-            return true;
-        }
-
-        /** Receives the cell in the format of {@code Entries}. The array is never modified and may be kept. */
-        void handleCell(byte[] array, int offset, int length);
-    }
 
     /** Receives one page in the format of {@code Entries}. It is non-empty unless {@code isLast}. */
     interface PageCallback {
         void handlePage(byte[] entries, boolean isLast);
     }
 
-    /** Queues a read until {@link #flushReads}. Reads above the in-flight limit wait in FIFO order. */
-    void readEntry(Read read);
+    /** Queues reads until {@link #flushReads} at the latest. Reads above the in-flight limit wait in FIFO order. */
+    void readEntries(ReadBatch batch);
 
     void flushReads();
 

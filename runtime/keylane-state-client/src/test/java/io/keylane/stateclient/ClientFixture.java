@@ -67,9 +67,8 @@ public final class ClientFixture {
     }
 
     void issueReads(StateClient taskClient, int readCount) {
-        for (int index = 0; index < readCount; index++) {
-            taskClient.readEntry(new CheckedRead(issuedReadCount++, cluster.getNanos()));
-        }
+        taskClient.readEntries(new CheckedReads(issuedReadCount, readCount, cluster.getNanos()));
+        issuedReadCount += readCount;
         taskClient.flushReads();
     }
 
@@ -92,27 +91,34 @@ public final class ClientFixture {
         return registry.get(meterName).meter().measure().iterator().next().getValue();
     }
 
-    /** Asserts that it is answered once, with its own value. */
-    private final class CheckedRead implements StateClient.Read {
-        private final int number;
+    /** Asserts that each read is answered once, with its own value. */
+    private final class CheckedReads implements ReadBatch {
+        private final int firstNumber;
         private final long startNanos;
         private final boolean isUrgent = areReadsUrgent;
-        private boolean isAnswered;
+        private final boolean[] isAnswered;
 
-        CheckedRead(int number, long startNanos) {
-            this.number = number;
+        CheckedReads(int firstNumber, int readCount, long startNanos) {
+            this.firstNumber = firstNumber;
             this.startNanos = startNanos;
+            isAnswered = new boolean[readCount];
         }
 
         @Override
-        public int getShard() {
-            return number % readShardCount;
+        public int getReadCount() {
+            return isAnswered.length;
         }
 
         @Override
-        public byte[] getKey() {
+        public int getShard(int readIndex) {
+            return (firstNumber + readIndex) % readShardCount;
+        }
+
+        @Override
+        public byte[] getKey(int readIndex) {
+            assertThat(isAnswered[readIndex]).isFalse();
             ByteWriter key = new ByteWriter();
-            key.writeInt(number);
+            key.writeInt(firstNumber + readIndex);
             return key.toByteArray();
         }
 
@@ -122,13 +128,13 @@ public final class ClientFixture {
         }
 
         @Override
-        public void handleCell(byte[] array, int offset, int length) {
+        public void handleCell(int readIndex, byte[] array, int offset, int length) {
             EntryCursor cursor = new EntryCursor();
             cursor.readCell(new ByteReader(array, offset, length));
             assertThat(new ByteReader(array, cursor.getValueOffset(), cursor.getValueLength()).readInt())
-                    .isEqualTo(number);
-            assertThat(isAnswered).isFalse();
-            isAnswered = true;
+                    .isEqualTo(firstNumber + readIndex);
+            assertThat(isAnswered[readIndex]).isFalse();
+            isAnswered[readIndex] = true;
             completedReadCount++;
             latencyMillis.add((cluster.getNanos() - startNanos) / FakeStorageNode.MILLISECOND);
         }

@@ -1,6 +1,7 @@
 package io.keylane.benchmarks.engine;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.stateclient.ReadBatch;
 import io.keylane.stateclient.StateClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,17 +10,21 @@ import java.util.List;
 final class EmptyStateClient implements StateClient {
     private static final byte[] ABSENT_CELL = {0};
 
-    private final List<Read> reads = new ArrayList<>();
+    private final List<ReadBatch> batches = new ArrayList<>();
 
     @Override
-    public void readEntry(Read read) {
-        reads.add(read);
+    public void readEntries(ReadBatch batch) {
+        batches.add(batch);
     }
 
     @Override
     public void flushReads() {
-        reads.forEach(read -> read.handleCell(ABSENT_CELL, 0, ABSENT_CELL.length));
-        reads.clear();
+        for (ReadBatch batch : batches) {
+            for (int readIndex = 0; readIndex < batch.getReadCount(); readIndex++) {
+                batch.handleCell(readIndex, ABSENT_CELL, 0, ABSENT_CELL.length);
+            }
+        }
+        batches.clear();
     }
 
     @Override

@@ -112,14 +112,14 @@ public class TrackerBenchmark extends EngineBenchmark {
                     index,
                     0,
                     keyBytes.length);
-            executor.startInvocation(record, key);
+            executor.startRecord(record, key);
             records.add(record);
         }
         executor.startReads();
         if (areReadsEarly) {
             client.flushReads();
         }
-        executor.submitRecords(records);
+        executor.submitRecords(epoch, records.toArray(new Invocation[0]));
         client.flushReads();
         executor.runReadyKeys(Integer.MAX_VALUE);
         if (executor.getFinishedRecordCount() != epoch.getNumber() * RECORDS_PER_EPOCH) {

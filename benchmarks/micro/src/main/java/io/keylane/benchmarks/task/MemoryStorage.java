@@ -19,24 +19,34 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 
-/** Answers the reads of all storage nodes after a fixed delay. It identifies a key by its hash, and has no object per entry. */
+/** Answers the reads of all storage nodes with the delays of the latency profile {@code remote}. It identifies a key by its hash, and has no object per entry. */
 final class MemoryStorage implements Transport {
-    private static final long LATENCY_NANOS = 6_000_000;
+    /** The reads of a request whose delays end in the same tick share a response. */
+    private static final long TICK_NANOS = 2_000_000;
+
+    private static final int USUAL_TICK_COUNT = 5;
+    private static final int SLOW_TICK_COUNT = 27;
+    private static final double SLOW_PROBABILITY = 0.012;
     private static final byte TIMER_PREFIX = StorageKeys.getTimerUpperBound(0)[0];
     private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
 
     private final EventLoop loop;
     private final ThreadCost cost;
+    private final SplittableRandom random = new SplittableRandom(0);
     private final Map<Integer, SortedSet<byte[]>> timersByShard = new HashMap<>();
     private final Consumer<StorageMessage> responseHandler;
     private final Long2IntOpenHashMap offsetsByHash = new Long2IntOpenHashMap(1 << 23);
     /** Cells with a length prefix. The absent cell is at offset 0. */
     private final ByteWriter cells = new ByteWriter(256 << 20);
+
+    private long readCount;
+    private long writeCount;
 
     MemoryStorage(EventLoop loop, ThreadCost cost, Consumer<StorageMessage> responseHandler) {
         this.loop = loop;
@@ -46,10 +56,20 @@ final class MemoryStorage implements Transport {
         Entries.writeAbsentCell(cells);
     }
 
+    /** Includes hedges. */
+    long getReadCount() {
+        return readCount;
+    }
+
+    long getWriteCount() {
+        return writeCount;
+    }
+
     void applyEntries(int shard, byte[] entries) {
         EntryCursor entry = new EntryCursor();
         for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
             entry.readEntry(reader);
+            writeCount++;
             if (entries[entry.getKeyOffset()] == TIMER_PREFIX) {
                 byte[] key = Arrays.copyOfRange(entries, entry.getKeyOffset(), entry.getCellOffset());
                 if (entry.isPresent()) {
@@ -67,17 +87,28 @@ final class MemoryStorage implements Transport {
     @Override
     public void sendMessage(String nodeName, Message message) {
         cost.runExcluded(() -> {
-            StorageMessage response = message instanceof StorageMessage.ReadRequest request
-                    ? answerReads(request)
-                    : answerScan((StorageMessage.ScanRequest) message);
-            loop.schedule(LATENCY_NANOS, () -> responseHandler.accept(response));
+            if (message instanceof StorageMessage.ReadRequest request) {
+                answerReads(request);
+            } else {
+                scheduleResponse(drawTickCount(), answerScan((StorageMessage.ScanRequest) message));
+            }
         });
     }
 
-    private StorageMessage answerReads(StorageMessage.ReadRequest request) {
-        ByteWriter results = new ByteWriter(2 * request.reads().length);
+    private int drawTickCount() {
+        return random.nextDouble() < SLOW_PROBABILITY ? SLOW_TICK_COUNT : random.nextInt(2, USUAL_TICK_COUNT + 1);
+    }
+
+    private void scheduleResponse(int tickCount, StorageMessage response) {
+        loop.schedule(tickCount * TICK_NANOS, () -> responseHandler.accept(response));
+    }
+
+    private void answerReads(StorageMessage.ReadRequest request) {
+        Map<Integer, ByteWriter> resultsByTickCount = new HashMap<>();
         ByteReader cell = new ByteReader(cells.getArray());
         for (ByteReader reads = new ByteReader(request.reads()); reads.getRemainingBytes() > 0; ) {
+            ByteWriter results = resultsByTickCount.computeIfAbsent(drawTickCount(), unused -> new ByteWriter());
+            readCount++;
             results.writeVarLong(reads.readVarLong());
             reads.readVarInt(); // The shard.
             int keyLength = reads.readVarInt();
@@ -86,8 +117,10 @@ final class MemoryStorage implements Transport {
                     .readVarInt();
             results.writeBytes(cells.getArray(), cell.getPosition(), cellLength);
         }
-        return new StorageMessage.ReadResponse(
-                request.client(), StorageMessage.Status.OK, results.toByteArray(), false);
+        resultsByTickCount.forEach((tickCount, results) -> scheduleResponse(
+                tickCount,
+                new StorageMessage.ReadResponse(
+                        request.client(), StorageMessage.Status.OK, results.toByteArray(), false)));
     }
 
     private StorageMessage answerScan(StorageMessage.ScanRequest request) {

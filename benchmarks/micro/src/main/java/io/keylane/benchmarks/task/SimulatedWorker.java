@@ -111,6 +111,10 @@ final class SimulatedWorker {
         return outputChecksum;
     }
 
+    MemoryStorage getStorage() {
+        return storage;
+    }
+
     long getScoreCount() {
         return scoreCount;
     }

@@ -73,12 +73,16 @@ public final class TaskBenchmark implements Callable<Integer> {
         long startNanos = cost.getCpuNanos();
         long startBytes = cost.getAllocatedBytes();
         long startScoreCount = worker.getScoreCount();
+        long startReadCount = worker.getStorage().getReadCount();
+        long startWriteCount = worker.getStorage().getWriteCount();
         runEvents.accept(workload.eventCount());
         long scoreCount = worker.getScoreCount() - startScoreCount;
         System.out.printf(
-                "%d ns/event, %d allocated bytes/event, %d scores, checksum %x%n",
+                "%d ns/event, %d allocated bytes/event, %.2f reads/event, %.2f writes/event, %d scores, checksum %x%n",
                 (cost.getCpuNanos() - startNanos) / scoreCount,
                 (cost.getAllocatedBytes() - startBytes) / scoreCount,
+                (double) (worker.getStorage().getReadCount() - startReadCount) / scoreCount,
+                (double) (worker.getStorage().getWriteCount() - startWriteCount) / scoreCount,
                 scoreCount,
                 worker.getOutputChecksum());
         return 0;

@@ -9,40 +9,40 @@ package io.keylane.engine.cache;
  * slot:    hash (32 bits), address (32 bits)
  * </pre>
  *
- * <p>Eviction does not visit the index. Addresses are positions in a ring, so a slot is stale if its address precedes
- * {@code oldestAddress}. Lookups ignore stale slots, and an insertion frees those of a full bucket.
+ * <p>Eviction does not visit the index. A slot is stale if its page has been evicted. Lookups ignore stale slots, and an
+ * insertion frees those of a full bucket.
  */
 final class CacheIndex {
     static final int NO_SLOT = -1;
-    /** The last quarter of the ring, before {@code oldestAddress}, is stale. */
-    static final int STALE_ADDRESS_BITS = 30;
 
     private static final int BUCKET_WORDS = 8;
     /** With the array header, this aligns the buckets of a humongous array to cache lines. */
     private static final int PADDING_WORDS = 6;
 
-    private static final int MAX_ENTRIES_PER_BUCKET = 5;
+    private static final int MAX_ENTRIES_PER_BUCKET = 4;
     private static final long TAG_LOW_BITS = 0x0001010101010101L;
     private static final long TAG_HIGH_BITS = 0x0080808080808080L;
     private static final int OVERFLOW_SHIFT = 56;
     /** A count that reaches this stays there. */
     private static final int MAX_OVERFLOW_COUNT = 0xff;
 
+    private final PageStore pages;
     private long[] words = new long[PADDING_WORDS + BUCKET_WORDS];
     private int bucketCount = 1;
     /** Without stale slots. */
     private int entryCount;
 
-    private int oldestAddress;
+    CacheIndex(PageStore pages) {
+        this.pages = pages;
+    }
 
     /** Returns the slot of the entry with the given key, or {@link #NO_SLOT}. */
-    int findSlot(int hash, PageLog pages, byte[] key, int keyOffset, int keyLength) {
+    int findSlot(int hash, byte[] key, int keyOffset, int keyLength) {
         long tags = getTag(hash) * TAG_LOW_BITS;
-        int probeCount = 0;
-        long control;
+        int firstBucket = getBucket(hash);
+        int bucket = firstBucket;
         do {
-            int bucket = getBucket(hash + probeCount);
-            control = words[bucket];
+            long control = words[bucket];
             long difference = control ^ tags;
             // The subtraction also matches a few other tags, but never a free slot.
             for (long matches = (difference - TAG_LOW_BITS) & ~difference & TAG_HIGH_BITS;
@@ -50,13 +50,16 @@ final class CacheIndex {
                     matches &= matches - 1) {
                 int slot = getFirstSlot(bucket, matches);
                 int address = getAddress(slot);
-                if (getHash(words[slot]) == hash
-                        && !isStale(address)
-                        && pages.getPage(address).hasKey(PageLog.getOffset(address), key, keyOffset, keyLength)) {
+                CachePage page = getHash(words[slot]) == hash ? pages.findPage(address) : null;
+                if (page != null && page.hasKey(PageStore.getOffset(address), key, keyOffset, keyLength)) {
                     return slot;
                 }
             }
-        } while (control >>> OVERFLOW_SHIFT != 0 && ++probeCount < bucketCount);
+            if (control >>> OVERFLOW_SHIFT == 0) {
+                break;
+            }
+            bucket = getNextBucket(bucket);
+        } while (bucket != firstBucket);
         return NO_SLOT;
     }
 
@@ -72,10 +75,12 @@ final class CacheIndex {
             // Without a match, this takes the last slot. A branch would be mispredicted for every other hash.
             long matches =
                     ((difference - TAG_LOW_BITS) & ~difference & TAG_HIGH_BITS) | Long.highestOneBit(TAG_HIGH_BITS);
-            long slotWord = words[getFirstSlot(getBucket(hash), matches)];
+            int bucket = getBucket(hash);
+            long slotWord = words[getFirstSlot(bucket, matches)];
             addresses[addressCount] = (int) slotWord;
             addressCount += ((getHash(slotWord) ^ hash) - 1) >>> 31;
-            controls[position] = words[getBucket(hash + Long.signum(controls[position] >>> OVERFLOW_SHIFT))];
+            int overflowBucket = bucket + BUCKET_WORDS * Long.signum(controls[position] >>> OVERFLOW_SHIFT);
+            controls[position] = words[Math.min(overflowBucket, words.length - 1)];
         }
         return addressCount;
     }
@@ -90,7 +95,7 @@ final class CacheIndex {
 
     void addEntry(int hash, int address) {
         if (++entryCount > bucketCount * MAX_ENTRIES_PER_BUCKET) {
-            resizeTable(bucketCount * 2);
+            resizeTable(bucketCount + 1 + bucketCount / 3);
         }
         insertEntry(hash, address);
     }
@@ -100,18 +105,17 @@ final class CacheIndex {
         entryCount--;
     }
 
-    /** Makes the {@code evictedCount} entries before {@code newOldestAddress} stale. It advances by one page. */
-    void evictEntries(int newOldestAddress, int evictedCount) {
-        boolean startsQuarter = (oldestAddress ^ newOldestAddress) >>> STALE_ADDRESS_BITS != 0;
-        oldestAddress = newOldestAddress;
+    /** Follows the eviction of a page with {@code evictedCount} indexed entries. */
+    void countEvictedEntries(int evictedCount) {
         entryCount -= evictedCount;
         if (entryCount < bucketCount && bucketCount > 1) {
-            resizeTable(Math.max(1, Integer.highestOneBit(entryCount)));
-        } else if (startsQuarter) {
-            // The addresses of the previous quarter start to count as valid again.
-            for (int bucket = PADDING_WORDS; bucket < words.length; bucket += BUCKET_WORDS) {
-                freeStaleSlots(bucket);
-            }
+            resizeTable(1 + entryCount / 2);
+        }
+    }
+
+    void freeAllStaleSlots() {
+        for (int bucket = PADDING_WORDS; bucket < words.length; bucket += BUCKET_WORDS) {
+            freeStaleSlots(bucket);
         }
     }
 
@@ -119,13 +123,8 @@ final class CacheIndex {
         return (long) bucketCount * BUCKET_WORDS * Long.BYTES;
     }
 
-    private boolean isStale(int address) {
-        return (oldestAddress - 1 - address) >>> STALE_ADDRESS_BITS == 0;
-    }
-
     private void insertEntry(int hash, int address) {
-        for (int probeCount = 0; ; probeCount++) {
-            int bucket = getBucket(hash + probeCount);
+        for (int bucket = getBucket(hash); ; bucket = getNextBucket(bucket)) {
             if ((~words[bucket] & TAG_HIGH_BITS) == 0) {
                 freeStaleSlots(bucket);
             }
@@ -143,7 +142,7 @@ final class CacheIndex {
     private void freeStaleSlots(int bucket) {
         long stale = 0;
         for (int index = 0; index < BUCKET_WORDS - 1; index++) {
-            stale |= (isStale(getAddress(bucket + 1 + index)) ? 0x80L : 0) << (Byte.SIZE * index);
+            stale |= (pages.isEvicted(getAddress(bucket + 1 + index)) ? 0x80L : 0) << (Byte.SIZE * index);
         }
         for (stale &= words[bucket]; stale != 0; stale &= stale - 1) {
             freeSlot(bucket, getFirstSlot(bucket, stale));
@@ -152,8 +151,8 @@ final class CacheIndex {
 
     private void freeSlot(int bucket, int slot) {
         words[bucket] &= ~(0xffL << getTagShift(bucket, slot));
-        for (int probe = getHash(words[slot]); getBucket(probe) != bucket; probe++) {
-            addOverflowCount(getBucket(probe), -1);
+        for (int probed = getBucket(getHash(words[slot])); probed != bucket; probed = getNextBucket(probed)) {
+            addOverflowCount(probed, -1);
         }
     }
 
@@ -170,15 +169,20 @@ final class CacheIndex {
         for (int bucket = PADDING_WORDS; bucket < oldWords.length; bucket += BUCKET_WORDS) {
             for (long used = oldWords[bucket] & TAG_HIGH_BITS; used != 0; used &= used - 1) {
                 long slotWord = oldWords[getFirstSlot(bucket, used)];
-                if (!isStale((int) slotWord)) {
+                if (!pages.isEvicted((int) slotWord)) {
                     insertEntry(getHash(slotWord), (int) slotWord);
                 }
             }
         }
     }
 
-    private int getBucket(int probe) {
-        return PADDING_WORDS + (probe & (bucketCount - 1)) * BUCKET_WORDS;
+    /** The high bits of {@code hash} select the bucket, so the table may have any size. The low bits are the tag. */
+    private int getBucket(int hash) {
+        return PADDING_WORDS + (int) (((long) hash * bucketCount) >>> (Integer.SIZE - 1)) * BUCKET_WORDS;
+    }
+
+    private int getNextBucket(int bucket) {
+        return bucket + BUCKET_WORDS == words.length ? PADDING_WORDS : bucket + BUCKET_WORDS;
     }
 
     /** Returns the slot of the lowest tag that has a bit in {@code tagBits}. */
@@ -191,7 +195,7 @@ final class CacheIndex {
     }
 
     private static long getTag(int hash) {
-        return 0x80 | (hash >>> 24);
+        return 0x80 | (hash & 0x7f);
     }
 
     private static int getHash(long slotWord) {

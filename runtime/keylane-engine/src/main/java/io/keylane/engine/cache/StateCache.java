@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
- * A write-back cache that appends serialized entries to pages and evicts the oldest page. A hit on an old page copies
- * the entry forward, which approximates LRU.
+ * A write-back cache that appends serialized entries to the pages of their state's log, and evicts the oldest page of a log. A hit
+ * in the tail of a log copies the entry forward, which approximates LRU. Each log's share of the memory follows such hits.
  *
  * <p>Thread ownership: the task's loop.
  *
@@ -20,7 +20,7 @@ import java.util.function.IntToLongFunction;
  * <ul>
  *   <li>An entry that is written or pinned stays until the newest epoch of that moment has completed. So it outlasts
  *       each record that was pending then, and each read that such a record waits for.
- *   <li>An entry has one version per epoch that wrote it; the index points to the newest.
+ *   <li>An entry has one version per epoch that wrote it and is not staged; the index points to the newest.
  *   <li>The last write of an entry that is not cached is at or below {@link #getEvictedEpoch}, unless {@link
  *       #hasDeletedPrefix} is true for it. Such a prefix is pinned like a write, and is evicted before any later write.
  *   <li>A queued write is applied before any other access to its entry, and before eviction.
@@ -43,13 +43,14 @@ public final class StateCache {
     private final long budgetBytes;
     private final int[] prefetchAddresses = new int[MAX_PREFETCH_COUNT];
     private final long[] prefetchControls = new long[MAX_PREFETCH_COUNT];
-    private final PageLog pages;
-    private final CacheIndex index = new CacheIndex();
+    private final PageStore pages;
+    private final CacheIndex index;
     private final ArrayDeque<DeletedPrefix> deletedPrefixes = new ArrayDeque<>();
 
     private final ByteWriter entryWriter = new ByteWriter();
     private final WriteQueue writeQueue = new WriteQueue();
     private long newestEpoch;
+    private long stagedEpoch;
     private long completedEpoch;
     private long evictedEpoch;
 
@@ -61,10 +62,12 @@ public final class StateCache {
     private int prefetchSink;
 
     public StateCache(long budgetBytes, long parentEpoch) {
-        this.budgetBytes = Math.min(budgetBytes, PageLog.MAX_BUDGET_BYTES);
-        pages = new PageLog(budgetBytes);
+        this.budgetBytes = Math.min(budgetBytes, PageStore.MAX_BUDGET_BYTES);
+        pages = new PageStore(this.budgetBytes, this::freeStaleSlots);
+        index = new CacheIndex(pages);
         pageBudgetBytes = this.budgetBytes;
         newestEpoch = parentEpoch + 1;
+        stagedEpoch = parentEpoch;
         completedEpoch = parentEpoch;
         evictedEpoch = parentEpoch;
     }
@@ -95,6 +98,11 @@ public final class StateCache {
         newestEpoch = Math.max(newestEpoch, epoch);
     }
 
+    /** Lets later epochs overwrite the entries of {@code epoch}, whose {@link DirtyEntries} become invalid. */
+    public void markStaged(long epoch) {
+        stagedEpoch = epoch;
+    }
+
     public void completeCheckpoint(long epoch) {
         completedEpoch = epoch;
     }
@@ -105,23 +113,22 @@ public final class StateCache {
      */
     void rollBack(long parentEpoch, IntToLongFunction getValidEpoch) {
         flushWrites();
-        for (CachePage page : pages.getPages()) {
+        for (CachePage page : pages.listPages()) {
             for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
                 if (!page.hasFlag(offset, CachePage.UNINDEXED)
                         && page.getEpoch(offset) > getValidEpoch.applyAsLong(page.getShard(offset))) {
-                    int bodyOffset = offset + CachePage.HEADER_BYTES;
+                    int keyOffset = Entries.getKeyOffset(page.bytes, offset + CachePage.HEADER_BYTES);
+                    int keyLength = Entries.getKeyLength(page.bytes, offset + CachePage.HEADER_BYTES);
                     page.unindexEntry(offset, false);
-                    index.removeEntry(findSlot(
-                            page.getHash(offset),
-                            page.bytes,
-                            Entries.getKeyOffset(page.bytes, bodyOffset),
-                            Entries.getKeyLength(page.bytes, bodyOffset)));
+                    index.removeEntry(
+                            findSlot(hashKey(page.bytes, keyOffset, keyLength), page.bytes, keyOffset, keyLength));
                 }
             }
             page.pinEpoch = parentEpoch;
         }
         deletedPrefixes.clear();
         newestEpoch = parentEpoch + 1;
+        stagedEpoch = parentEpoch;
         completedEpoch = parentEpoch;
         evictedEpoch = parentEpoch;
     }
@@ -136,7 +143,7 @@ public final class StateCache {
         for (int position = 0; position < addressCount; position++) {
             CachePage page = pages.findPage(prefetchAddresses[position]);
             if (page != null) {
-                int offset = PageLog.getOffset(prefetchAddresses[position]);
+                int offset = PageStore.getOffset(prefetchAddresses[position]);
                 int lastOffset = page.bytes.length - 1;
                 bits += page.bytes[Math.min(offset, lastOffset)]
                         + page.bytes[Math.min(offset + CACHE_LINE_BYTES, lastOffset)];
@@ -153,13 +160,13 @@ public final class StateCache {
         }
         int address = index.getAddress(slot);
         CachePage page = pages.getPage(address);
-        int offset = PageLog.getOffset(address);
-        if (pages.getAge(page) > pageBudgetBytes / 2 && page.getEpoch(offset) <= completedEpoch) {
-
+        int offset = PageStore.getOffset(address);
+        if (isNearEviction(page) && page.getEpoch(offset) <= completedEpoch) {
             int bodyOffset = offset + CachePage.HEADER_BYTES;
-            int length = Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset;
+            int length = page.getBodyLength(offset);
+            page.log.countTailHit();
             page.unindexEntry(offset, false);
-            int copy = appendEntry(hash, page.getShard(offset), completedEpoch, page.bytes, bodyOffset, length, length);
+            int copy = appendEntry(page.getShard(offset), completedEpoch, page.bytes, bodyOffset, length, length);
             index.setAddress(slot, hash, copy);
         } else {
             page.pinEpoch = newestEpoch;
@@ -174,7 +181,7 @@ public final class StateCache {
             return false;
         }
         CachePage page = pages.getPage(index.getAddress(slot));
-        int offset = PageLog.getOffset(index.getAddress(slot));
+        int offset = PageStore.getOffset(index.getAddress(slot));
         cellReader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset));
         cellReader.skipBytes(cellReader.readVarInt());
         return true;
@@ -189,7 +196,7 @@ public final class StateCache {
             Entries.writeKey(entryWriter, key, 0, key.length);
             entryWriter.writeBytes(cell, cellOffset, cellLength);
             int length = entryWriter.getSize();
-            index.addEntry(hash, appendEntry(hash, shard, completedEpoch, entryWriter.getArray(), 0, length, length));
+            index.addEntry(hash, appendEntry(shard, completedEpoch, entryWriter.getArray(), 0, length, length));
         }
     }
 
@@ -234,26 +241,31 @@ public final class StateCache {
 
     private boolean storeEntry(DirtyEntries dirty, int shard, int hash, byte[] bytes, int entryOffset, int length) {
         int slot = index.findSlot(
-                hash, pages, bytes, Entries.getKeyOffset(bytes, entryOffset), Entries.getKeyLength(bytes, entryOffset));
+                hash, bytes, Entries.getKeyOffset(bytes, entryOffset), Entries.getKeyLength(bytes, entryOffset));
         int capacity = length;
         if (slot != CacheIndex.NO_SLOT) {
             int oldAddress = index.getAddress(slot);
             CachePage page = pages.getPage(oldAddress);
-            int offset = PageLog.getOffset(oldAddress);
-            if (page.getEpoch(offset) != dirty.epoch) {
-                page.unindexEntry(offset, false);
-            } else if (length <= page.getCapacity(offset)) {
-                System.arraycopy(bytes, entryOffset, page.bytes, offset + CachePage.HEADER_BYTES, length);
+            int offset = PageStore.getOffset(oldAddress);
+            boolean isSameEpoch = page.getEpoch(offset) == dirty.epoch;
+            if (length <= page.getCapacity(offset)
+                    && (isSameEpoch || (page.getEpoch(offset) <= stagedEpoch && !isNearEviction(page)))) {
+                page.writeEntry(offset, dirty.epoch, shard, bytes, entryOffset, length);
                 page.pinEpoch = newestEpoch;
-                return false;
-            } else {
-                page.unindexEntry(offset, true);
+                if (!isSameEpoch) {
+
+                    dirty.addEntry(oldAddress, length);
+                }
+                return !isSameEpoch;
+            }
+            page.unindexEntry(offset, isSameEpoch);
+            if (isSameEpoch) {
                 dirty.entryCount--;
                 // A value that grows with each write is then moved only a logarithmic number of times.
                 capacity += length / 4;
             }
         }
-        int address = appendEntry(hash, shard, dirty.epoch, bytes, entryOffset, length, capacity);
+        int address = appendEntry(shard, dirty.epoch, bytes, entryOffset, length, capacity);
         dirty.addEntry(address, length);
         if (slot == CacheIndex.NO_SLOT) {
             index.addEntry(hash, address);
@@ -325,14 +337,10 @@ public final class StateCache {
         for (int dirtyIndex = 0; dirtyIndex < dirty.addressCount; dirtyIndex++) {
             int address = dirty.addresses[dirtyIndex];
             CachePage page = pages.getPage(address);
-            int offset = PageLog.getOffset(address);
+            int offset = PageStore.getOffset(address);
             if (!page.hasFlag(offset, CachePage.OVERWRITTEN)) {
-                int bodyOffset = offset + CachePage.HEADER_BYTES;
                 consumer.acceptEntries(
-                        page.getShard(offset),
-                        page.bytes,
-                        bodyOffset,
-                        Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset);
+                        page.getShard(offset), page.bytes, offset + CachePage.HEADER_BYTES, page.getBodyLength(offset));
             }
         }
     }
@@ -340,7 +348,7 @@ public final class StateCache {
     /** Visits the newest version of each entry whose last write is in an epoch that has not completed. */
     public void forEachUncommittedEntry(EntryVisitor visitor) {
         flushWrites();
-        for (CachePage page : pages.getPages()) {
+        for (CachePage page : pages.listPages()) {
             for (int offset = 0;
                     page.pinEpoch > completedEpoch && offset < page.size;
                     offset = page.getNextOffset(offset)) {
@@ -364,14 +372,14 @@ public final class StateCache {
         while (!deletedPrefixes.isEmpty() && deletedPrefixes.getFirst().pinEpoch() <= completedEpoch) {
             evictedEpoch = Math.max(evictedEpoch, deletedPrefixes.removeFirst().pinEpoch());
         }
-        CachePage page;
-        while (getByteCount() + reservedBytes > budgetBytes && (page = pages.getOldestPage()) != null) {
-            if (page.pinEpoch > completedEpoch) {
+        while (getByteCount() + reservedBytes > budgetBytes && pages.getByteCount() > 0) {
+            CachePage page = pages.selectPageToEvict(completedEpoch);
+            if (page == null) {
                 return false;
             }
-            index.evictEntries(PageLog.getEndAddress(page), page.indexedCount);
+            pages.removePage(page);
+            index.countEvictedEntries(page.indexedCount);
             evictedEpoch = Math.max(evictedEpoch, page.pinEpoch);
-            pages.removeOldestPage();
         }
         return true;
     }
@@ -388,15 +396,25 @@ public final class StateCache {
         if (writeQueue.mayContain(hash)) {
             flushWrites();
         }
-        return index.findSlot(hash, pages, key, keyOffset, keyLength);
+        return index.findSlot(hash, key, keyOffset, keyLength);
     }
 
-    private int appendEntry(int hash, int shard, long epoch, byte[] body, int bodyOffset, int length, int minCapacity) {
+    /** Such a page should not be pinned, because that would stop the eviction of its log. */
+    private boolean isNearEviction(CachePage page) {
+        return page.log.isInTail(page) && pages.getByteCount() > pageBudgetBytes / 2;
+    }
+
+    private void freeStaleSlots() {
+        index.freeAllStaleSlots();
+    }
+
+    private int appendEntry(int shard, long epoch, byte[] body, int bodyOffset, int length, int minCapacity) {
         int capacity = (minCapacity + CachePage.ALIGNMENT - 1) & -CachePage.ALIGNMENT;
-        CachePage page = pages.reservePage(CachePage.HEADER_BYTES + capacity);
-        int offset = page.appendEntry(hash, capacity, epoch, shard);
-        System.arraycopy(body, bodyOffset, page.bytes, offset + CachePage.HEADER_BYTES, length);
+        CachePage page =
+                pages.reservePage(body[Entries.getKeyOffset(body, bodyOffset)], CachePage.HEADER_BYTES + capacity);
+        int offset = page.reserveEntry(capacity);
+        page.writeEntry(offset, epoch, shard, body, bodyOffset, length);
         page.pinEpoch = newestEpoch;
-        return PageLog.getAddress(page, offset);
+        return PageStore.getAddress(page, offset);
     }
 }

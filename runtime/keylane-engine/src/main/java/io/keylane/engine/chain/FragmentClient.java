@@ -2,6 +2,7 @@ package io.keylane.engine.chain;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.ReadBatch;
 import io.keylane.stateclient.StateClient;
 
 /**
@@ -11,8 +12,8 @@ import io.keylane.stateclient.StateClient;
 record FragmentClient(boolean hasState, EventLoop loop, StateClient client) implements StateClient {
 
     @Override
-    public void readEntry(Read read) {
-        client.readEntry(read);
+    public void readEntries(ReadBatch batch) {
+        client.readEntries(batch);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
+import io.keylane.stateclient.ReadBatch;
 import io.keylane.stateclient.StateClient;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,27 +26,30 @@ public final class StoredFragmentWatermarks {
 
     /** Reads the entry of each of {@code shards}, and then runs {@code onLoaded}. */
     void loadCells(int[] shards, StateClient client, Runnable onLoaded) {
-        for (int shard : shards) {
-            client.readEntry(new StateClient.Read() {
-                @Override
-                public int getShard() {
-                    return shard;
-                }
+        client.readEntries(new ReadBatch() {
+            @Override
+            public int getReadCount() {
+                return shards.length;
+            }
 
-                @Override
-                public byte[] getKey() {
-                    return StorageKeys.getFragmentWatermarkKey();
-                }
+            @Override
+            public int getShard(int readIndex) {
+                return shards[readIndex];
+            }
 
-                @Override
-                public void handleCell(byte[] array, int offset, int length) {
-                    addCell(shard, new ByteReader(array, offset, length));
-                    if (cellsByShard.size() == shards.length) {
-                        onLoaded.run();
-                    }
+            @Override
+            public byte[] getKey(int readIndex) {
+                return StorageKeys.getFragmentWatermarkKey();
+            }
+
+            @Override
+            public void handleCell(int readIndex, byte[] array, int offset, int length) {
+                addCell(shards[readIndex], new ByteReader(array, offset, length));
+                if (cellsByShard.size() == shards.length) {
+                    onLoaded.run();
                 }
-            });
-        }
+            }
+        });
         client.flushReads();
     }
 

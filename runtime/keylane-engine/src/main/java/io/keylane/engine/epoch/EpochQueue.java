@@ -163,6 +163,7 @@ public final class EpochQueue {
                 + epoch.getDirtyEntries().getEntryCount();
         List<StorageMessage.Segment> segments =
                 segmentBuilder.buildSegments(consumer -> epoch.forEachEntry(cache, consumer));
+        cache.markStaged(epoch.getNumber());
         byte[] outbox = outboxFilter.apply(takeOutput(epoch));
         listener.handleDrainedEpoch(
                 epoch, Math.min(epoch.getEndCursor().watermark(), maxWatermark.getAsLong()), segments, outbox);

@@ -64,6 +64,9 @@ public final class Invocation {
     /** The watermark at which state expires. It differs from {@code watermark} only after the end of bounded input. */
     long expiryWatermark;
 
+    /** Whether this is a record between its start and its submission, so that nothing waits for its reads yet. */
+    boolean isUnsubmitted;
+
     /** Whether the record found other work in the queue of its key. */
     boolean isBlocked;
 
@@ -193,11 +196,6 @@ public final class Invocation {
                 + (input instanceof Timer ? 1 : 0)
                 + (lastRead == null ? 0 : lastRead.hash)
                 + (deferredWork == null ? 0 : byteCount);
-    }
-
-    /** The requests of the body must have been looked up. */
-    public boolean hasAllReads() {
-        return outstandingReadCount == 0;
     }
 
     /** Returns whether the latest callback read by key. Running ahead cannot shorten any other wait. */

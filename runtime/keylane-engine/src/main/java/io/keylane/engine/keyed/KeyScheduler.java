@@ -123,7 +123,7 @@ final class KeyScheduler {
                 queueCount++) {
             iterator.next().collectInvocations(readyBatch, BATCH_SIZE);
         }
-        loader.prefetchEntries(readyBatch);
+        loader.prefetchEntries(readyBatch.toArray(new Invocation[0]), 0, readyBatch.size());
 
         return queueCount;
     }

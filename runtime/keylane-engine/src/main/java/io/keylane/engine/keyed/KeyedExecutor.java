@@ -10,6 +10,7 @@ import io.keylane.engine.timer.TimerService;
 import io.keylane.stateclient.StateClient;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The in-flight tracker: it runs the records and timers of each key in order, and different keys independently.
@@ -53,6 +54,8 @@ public final class KeyedExecutor {
         default void handleOversizedSegment(Invocation invocation) {}
     }
 
+    private record HeldBatch(Epoch epoch, Invocation[] records) {}
+
     private final EpochQueue epochs;
     private final KeyMonitor monitor;
     private final Listener listener;
@@ -64,7 +67,8 @@ public final class KeyedExecutor {
     private final KeyScheduler scheduler;
     private final KeyTimers keyTimers;
     private final EffectApplier effects;
-    private List<Invocation> heldRecords = new ArrayList<>();
+    private List<HeldBatch> heldBatches = new ArrayList<>();
+    private int heldRecordCount;
     private WriteSet spareWriteSet = new WriteSet();
 
     public KeyedExecutor(
@@ -82,7 +86,8 @@ public final class KeyedExecutor {
         this.monitor = monitor;
         this.listener = listener;
         pendingWork = new PendingWork(flows, listener);
-        loader = new StateLoader(cache, client, this::handleReadsComplete, pendingWork::addLargeRead);
+        loader = new StateLoader(
+                cache, client, listener::handleProgress, this::handleReadsComplete, pendingWork::addLargeRead);
         runner = new FunctionRunner(loader, services, outboxTarget);
         runAhead = new RunAhead(loader, runner);
         readLimit = new PointReadLimit(services.budget.getTaskReadCount());
@@ -100,8 +105,19 @@ public final class KeyedExecutor {
         runner.isPrefetchEnabled = false;
     }
 
+    /** Runs the body of a record. Records are submitted in the order of their start. */
+    public void startRecord(Invocation record, Object key) {
+        record.isUnsubmitted = true;
+        startInvocation(record, key);
+    }
+
+    /** Returns the first record that is started, is not submitted, and lacks a cell. Follows {@link #startReads}. */
+    public @Nullable Invocation findFirstIncompleteRecord() {
+        return loader.findFirstIncompleteRecord();
+    }
+
     /** Runs the body of a record or timer. Its reads start with {@link #startReads}. */
-    public void startInvocation(Invocation invocation, Object key) {
+    void startInvocation(Invocation invocation, Object key) {
         pendingWork.addInvocation(invocation);
         runner.runBody(invocation, key);
     }
@@ -114,25 +130,31 @@ public final class KeyedExecutor {
         loader.renewCellReader();
     }
 
-    /** Queues started records in order, and runs those that can run. A record of a later epoch is held. */
-    public void submitRecords(List<Invocation> records) {
+    /** Queues started records of {@code epoch} in order, and runs those that can run. Those of a later epoch are held. */
+    public void submitRecords(Epoch epoch, Invocation[] records) {
         startReads();
-        for (int start = 0; start < records.size(); start += KeyScheduler.BATCH_SIZE) {
-            List<Invocation> batch = records.subList(start, Math.min(records.size(), start + KeyScheduler.BATCH_SIZE));
-            loader.prefetchEntries(batch);
-            for (int index = 0; index < batch.size(); index++) {
-                submitRecord(batch.get(index));
+        loader.awaitOpenReads(records);
+        if (epoch != epochs.getOpenEpoch()) {
+            heldBatches.add(new HeldBatch(epoch, records));
+            heldRecordCount += records.length;
+            return;
+        }
+        for (int start = 0; start < records.length; start += KeyScheduler.BATCH_SIZE) {
+            int end = Math.min(records.length, start + KeyScheduler.BATCH_SIZE);
+            loader.prefetchEntries(records, start, end);
+            for (int index = start; index < end; index++) {
+                submitRecord(records[index]);
             }
         }
     }
-
     /** Submits the held records again, after a barrier. */
     public void releaseHeldRecords() {
-        List<Invocation> records = heldRecords;
-        heldRecords = new ArrayList<>();
+        List<HeldBatch> batches = heldBatches;
+        heldBatches = new ArrayList<>();
+        heldRecordCount = 0;
         keyTimers.finishEpoch();
         scheduler.shrinkTable();
-        submitRecords(records);
+        batches.forEach(batch -> submitRecords(batch.epoch(), batch.records()));
     }
 
     /** Runs about {@code maxCallbackCount} callbacks at most, and returns whether keys are still ready. */
@@ -165,7 +187,7 @@ public final class KeyedExecutor {
     /** Estimates the part of the pending bytes that can finish without another barrier. */
     public long getRunnableBytes() {
         long count = getPendingCount();
-        return count == 0 ? 0 : getPendingBytes() / count * (count - heldRecords.size());
+        return count == 0 ? 0 : getPendingBytes() / count * (count - heldRecordCount);
     }
 
     public long getFinishedRecordCount() {
@@ -190,11 +212,8 @@ public final class KeyedExecutor {
     }
 
     void submitRecord(Invocation record) {
-        if (record.epoch != epochs.getOpenEpoch()) {
-            heldRecords.add(record);
-            return;
-        }
         loader.lookUpRequests();
+        record.isUnsubmitted = false;
         monitor.countRecord(record);
         KeyQueue queue = scheduler.getQueue(record.key);
         keyTimers.orderRecord(queue, record);

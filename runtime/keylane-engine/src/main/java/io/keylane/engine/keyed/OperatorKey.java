@@ -20,6 +20,10 @@ public final class OperatorKey {
         hash = (keyHash + operator.id) * 0x9e3779b1;
     }
 
+    public int getKeyGroup() {
+        return shard;
+    }
+
     KeyReport createReport(long recordsPerSecond, int queueLength, long drainMillis, boolean isSlow) {
         return new KeyReport(operator.operation.name(), bytes, recordsPerSecond, queueLength, drainMillis, isSlow);
     }

@@ -9,6 +9,7 @@ import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.TtlHistory;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.stateclient.StateClient;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,9 +36,13 @@ final class StateLoader {
 
     private final StateCache cache;
     private final StateClient client;
+    private final Runnable onProgress;
     private final Consumer<Invocation> onReadsComplete;
 
     private final ObjLongConsumer<Invocation> onLargeRead;
+
+    /** The batches that may have open reads of unsubmitted records, in the order of those records. */
+    private final ArrayDeque<FetchBatch> openBatches = new ArrayDeque<>();
 
     private final EntryCursor cell = new EntryCursor();
 
@@ -58,10 +63,12 @@ final class StateLoader {
     StateLoader(
             StateCache cache,
             StateClient client,
+            Runnable onProgress,
             Consumer<Invocation> onReadsComplete,
             ObjLongConsumer<Invocation> onLargeRead) {
         this.cache = cache;
         this.client = client;
+        this.onProgress = onProgress;
         this.onReadsComplete = onReadsComplete;
 
         this.onLargeRead = onLargeRead;
@@ -73,7 +80,8 @@ final class StateLoader {
         invocation.lastRead = read;
         byte[] ownCell = writeSet == null ? null : writeSet.findCell(key);
         if (ownCell != null) {
-            read.setCell(StateRead.Status.WRITTEN, ownCell, 0, ownCell.length);
+            read.status = StateRead.Status.WRITTEN;
+            read.writtenCell = ownCell;
             return read;
         }
         hashes[requestedReads.size()] = read.hash;
@@ -84,12 +92,13 @@ final class StateLoader {
         return read;
     }
 
-    /** Pins the requested entries that are cached, and fetches the others, which then count as outstanding. */
+    /** Pins the requested entries that are cached, and fetches the others. Those count as outstanding, unless their record is unsubmitted. */
     void lookUpRequests() {
         if (requestedReads.isEmpty()) {
             return;
         }
         cache.prefetchEntries(hashes, requestedReads.size());
+        FetchBatch batch = null;
         for (int index = 0; index < requestedReads.size(); index++) {
             StateRead<?> read = requestedReads.get(index);
             if (cache.pinEntry(read.hash, read.key)) {
@@ -97,24 +106,31 @@ final class StateLoader {
             } else if (cache.hasDeletedPrefix(read.key)) {
                 read.status = StateRead.Status.DELETED;
             } else {
-                outstandingFetchCount++;
-                read.invocation.outstandingFetchCount++;
-                read.invocation.outstandingReadCount++;
-                client.readEntry(read);
+                if (batch == null) {
+                    batch = new FetchBatch(this, requestedReads.size() - index);
+                }
+                batch.addRead(read);
             }
+        }
+        if (batch != null) {
+            outstandingFetchCount += batch.getReadCount();
+            if (batch.findFirstIncompleteRecord() != null) {
+                openBatches.addLast(batch);
+            }
+            client.readEntries(batch);
         }
         requestedReads = new ArrayList<>(requestedReads.size());
     }
 
     /** Brings {@code records} and their cache entries into the processor's cache. No request may be waiting for lookup. */
-    void prefetchEntries(List<Invocation> records) {
+    void prefetchEntries(Invocation[] records, int startIndex, int endIndex) {
         int bits = 0;
-        for (int index = 0; index < records.size(); index++) {
-            bits += records.get(index).touchFields();
+        for (int index = startIndex; index < endIndex; index++) {
+            bits += records[index].touchFields();
         }
         int hashCount = 0;
-        for (int index = 0; index < records.size(); index++) {
-            for (StateRead<?> read = records.get(index).lastRead;
+        for (int index = startIndex; index < endIndex; index++) {
+            for (StateRead<?> read = records[index].lastRead;
                     read != null && hashCount < BATCH_SIZE;
                     read = read.previousRead) {
                 hashes[hashCount++] = read.hash;
@@ -125,13 +141,43 @@ final class StateLoader {
         cache.prefetchEntries(hashes, hashCount);
     }
 
-    void completeFetch(StateRead<?> read) {
+    /** Returns the first unsubmitted record that lacks a cell. No request may be waiting for lookup. */
+    @Nullable
+    Invocation findFirstIncompleteRecord() {
+        for (; !openBatches.isEmpty(); openBatches.removeFirst()) {
+            Invocation record = openBatches.getFirst().findFirstIncompleteRecord();
+            if (record != null) {
+                return record;
+            }
+        }
+        return null;
+    }
+
+    /** Makes {@code records}, the oldest unsubmitted ones, count their open reads as outstanding. It loads no other record. */
+    void awaitOpenReads(Invocation[] records) {
+        Invocation incompleteRecord = findFirstIncompleteRecord();
+        for (int index = 0; index < records.length && incompleteRecord != null; index++) {
+            while (records[index] == incompleteRecord) {
+                openBatches.getFirst().awaitFirstOpenRead();
+                incompleteRecord = findFirstIncompleteRecord();
+            }
+        }
+    }
+
+    /** Usually loads neither {@code read} nor its invocation, which have left the processor's cache. */
+    void completeFetch(StateRead<?> read, int cellLength, boolean isAwaited) {
         outstandingFetchCount--;
-        fetchedBytes += READ_OVERHEAD_BYTES + read.cellLength;
-        scaledAverageCellBytes += READ_OVERHEAD_BYTES + read.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
-        reportFetchedBytes(read.invocation, read.cellLength);
-        read.invocation.outstandingFetchCount--;
-        finishWait(read.invocation);
+        fetchedBytes += READ_OVERHEAD_BYTES + cellLength;
+        scaledAverageCellBytes += READ_OVERHEAD_BYTES + cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
+        if (cellLength >= EffectBudget.LARGE_EFFECT_BYTES) {
+            onLargeRead.accept(read.invocation, cellLength);
+        }
+        if (isAwaited) {
+            read.invocation.outstandingFetchCount--;
+            finishWait(read.invocation);
+        } else {
+            onProgress.run();
+        }
     }
 
     /** Tells flow control of a cell, or of the pages of a collection, that storage has sent for {@code invocation}. */
@@ -173,33 +219,37 @@ final class StateLoader {
             invocation.deferredWork.discardWork();
         }
         for (StateRead<?> read = invocation.lastRead; read != null; read = read.previousRead) {
-            if (read.status == StateRead.Status.FETCHED) {
+            FetchBatch fetch = read.fetch;
+            if (fetch != null) {
+                int readIndex = read.fetchIndex;
                 releasedFetchCount++;
-                fetchedBytes -= READ_OVERHEAD_BYTES + read.cellLength;
+                fetchedBytes -= READ_OVERHEAD_BYTES + fetch.getCellLength(readIndex);
                 if (!read.isOverwritten) {
                     cache.addCleanEntry(
                             read.hash,
-                            read.getShard(),
+                            invocation.key.shard,
                             read.key,
-                            Objects.requireNonNull(read.cellArray),
-                            read.cellOffset,
-                            read.cellLength);
+                            fetch.getCellArray(readIndex),
+                            fetch.getCellOffset(readIndex),
+                            fetch.getCellLength(readIndex));
                 }
+                fetch.releaseCell(readIndex);
             }
         }
     }
 
     <V> @Nullable V resolveValue(StateRead<V> read, Serializer<V> serializer) {
-
-        if (read.status == StateRead.Status.WRITTEN || !cache.findCell(read.hash, read.key, cellReader)) {
+        if (read.writtenCell != null) {
+            cellReader.reset(read.writtenCell, 0, read.writtenCell.length);
+        } else if (!cache.findCell(read.hash, read.key, cellReader)) {
             if (read.status == StateRead.Status.DELETED
                     || (read.status == StateRead.Status.FETCHED && cache.hasDeletedPrefix(read.key))) {
                 return null;
             }
+            FetchBatch fetch = Objects.requireNonNull(read.fetch, "A pinned entry was evicted");
+            int readIndex = read.fetchIndex;
             cellReader.reset(
-                    Objects.requireNonNull(read.cellArray, "A pinned entry was evicted"),
-                    read.cellOffset,
-                    read.cellLength);
+                    fetch.getCellArray(readIndex), fetch.getCellOffset(readIndex), fetch.getCellLength(readIndex));
         }
         cell.readCell(cellReader);
         return cell.isLive(read.ttl.toCellWatermark(read.invocation.expiryWatermark))

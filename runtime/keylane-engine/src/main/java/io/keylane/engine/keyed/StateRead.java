@@ -4,7 +4,6 @@ import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.protocol.TtlHistory;
-import io.keylane.stateclient.StateClient;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A cell from storage is the entry's value unless the cache has the entry or its deleted prefix. A write since the request keeps the entry
  * there until this read's invocation has finished.
  */
-final class StateRead<V> implements StateFuture<V>, StateClient.Read {
+final class StateRead<V> implements StateFuture<V> {
     enum Status {
-        /** Not yet looked up, or in flight. */
+        /** Not yet looked up. */
         REQUESTED,
         CACHED,
+        /** The entry was not cached, so {@code fetch} receives its cell. */
         FETCHED,
         /** The entry was not cached, and storage may not have its delete yet. */
         DELETED,
@@ -35,9 +35,11 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     /** Whether the invocation has written an entry with this hash, so that the fetched cell is not worth caching. */
     boolean isOverwritten;
 
-    byte @Nullable [] cellArray;
-    int cellOffset;
-    int cellLength;
+    @Nullable
+    FetchBatch fetch;
+
+    int fetchIndex;
+    byte @Nullable [] writtenCell;
 
     private final StateLoader loader;
     private final Serializer<V> serializer;
@@ -63,37 +65,20 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
         return loader.resolveValue(this, serializer);
     }
 
-    @Override
-    public int getShard() {
-        return invocation.key.shard;
-    }
-
-    @Override
-    public byte[] getKey() {
-        return key;
-    }
-
-    @Override
-    public boolean isUrgent() {
+    /** Returns whether a callback has requested this read. */
+    boolean isDependent() {
         return callbackCountAtRequest > 0;
-    }
-
-    @Override
-    public void handleCell(byte[] array, int offset, int length) {
-        setCell(Status.FETCHED, array, offset, length);
-        loader.completeFetch(this);
     }
 
     /** Loads the key and the fetched cell, and returns bits of them. */
     int touchArrays() {
-        return key.length + (cellArray == null ? 0 : cellArray[cellOffset]);
+        return key.length + (fetch == null ? 0 : fetch.touchCell(fetchIndex));
     }
 
-    void setCell(Status newStatus, byte[] array, int offset, int length) {
-        status = newStatus;
-        cellArray = array;
-        cellOffset = offset;
-        cellLength = length;
+    void setFetch(FetchBatch batch, int readIndex) {
+        status = Status.FETCHED;
+        fetch = batch;
+        fetchIndex = readIndex;
     }
 
     /** Returns whether the invocation's latest body or callback requested this read. */

@@ -24,8 +24,8 @@ public final class ChunkRecordEncoder {
     private final ByteReader reader = new ByteReader(writer.getArray());
     private int keyLength;
 
-    /** Serializes the key of {@code record}. */
-    public void encodeKey(Operation.Process<Object, Object, Object> operation, Object record) {
+    /** Serializes the key of {@code record}, and returns it. */
+    public Object encodeKey(Operation.Process<Object, Object, Object> operation, Object record) {
         Object key = operation.keySelector().apply(record);
         if (key == null) {
             throw new InvalidRecordException("The key selector returned null");
@@ -34,6 +34,7 @@ public final class ChunkRecordEncoder {
         operation.keySerializer().write(key, writer);
         keyLength = writer.getSize();
         SizeLimits.checkKeySize("key", keyLength);
+        return key;
     }
 
     /** Serializes the record after {@link #encodeKey}, and returns its length. */
@@ -65,8 +66,8 @@ public final class ChunkRecordEncoder {
         return Arrays.copyOf(writer.getArray(), keyLength);
     }
 
-    byte[] copyRecord() {
-        return Arrays.copyOfRange(writer.getArray(), keyLength, writer.getSize());
+    int getByteCount() {
+        return writer.getSize();
     }
 
     Object decodeKey(Operation.Process<Object, Object, Object> operation) {

@@ -1,11 +1,12 @@
 package io.keylane.engine.routing;
 
+import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +23,52 @@ public final class PrefetchWindow {
     /** The records that are examined before they run, so that they are still in the processor's cache then. */
     private static final int MAX_BATCH_SIZE = 192;
 
-    /** Records that arrived together, then an optional watermark or barrier. */
+    private static final int INITIAL_GROUP_SIZE = 16;
+
+    /** Records of one epoch that arrived together, then an optional watermark or barrier. */
     private static final class Group {
         final long deadlineNanos;
-        final ArrayDeque<Invocation> records = new ArrayDeque<>();
+        /** A generic collection would load each record to check its class. */
+        @Nullable
+        Invocation[] records = {};
+
+        int firstIndex;
+        int endIndex;
 
         @Nullable
         Runnable controlAction;
+
+        @Nullable
+        Epoch epoch;
 
         boolean isMovableWatermark;
 
         Group(long deadlineNanos) {
             this.deadlineNanos = deadlineNanos;
+        }
+
+        boolean hasRecords() {
+            return firstIndex < endIndex;
+        }
+
+        void addRecord(Invocation record) {
+            if (endIndex == records.length) {
+                records = Arrays.copyOf(records, Math.max(INITIAL_GROUP_SIZE, 2 * endIndex));
+            }
+            records[endIndex++] = record;
+        }
+
+        /** Removes and returns the next records before {@code endRecord}. */
+        Invocation[] takeBatch(@Nullable Invocation endRecord) {
+            int startIndex = firstIndex;
+            int maxIndex = Math.min(endIndex, startIndex + MAX_BATCH_SIZE);
+            while (firstIndex < maxIndex && records[firstIndex] != endRecord) {
+                firstIndex++;
+            }
+            Invocation[] batch = new Invocation[firstIndex - startIndex];
+            System.arraycopy(records, startIndex, batch, 0, batch.length);
+            Arrays.fill(records, startIndex, firstIndex, null);
+            return batch;
         }
     }
 
@@ -55,8 +90,12 @@ public final class PrefetchWindow {
 
     /** Runs the record's body. */
     void addRecord(Invocation record, Object key) {
-        executor.startInvocation(record, key);
-        getOpenGroup().records.addLast(record);
+        executor.startRecord(record, key);
+        if (openGroup == null || openGroup.epoch != record.getEpoch()) {
+            openGroup = null;
+            getOpenGroup().epoch = record.getEpoch();
+        }
+        getOpenGroup().addRecord(record);
     }
 
     /** A later watermark's action must cover this one. */
@@ -68,7 +107,7 @@ public final class PrefetchWindow {
         Runnable lastWatermark = null;
         boolean isBehindRecords = false;
         for (Group group : groups) {
-            isBehindRecords |= !group.records.isEmpty();
+            isBehindRecords |= group.hasRecords();
             if (group.isMovableWatermark && isBehindRecords) {
                 lastWatermark = group.controlAction;
                 group.controlAction = null;
@@ -94,16 +133,16 @@ public final class PrefetchWindow {
         while (!groups.isEmpty() && releasedCount < maxCount) {
             Group group = groups.getFirst();
             long remainingNanos = group.deadlineNanos - nowNanos;
-            if (group.records.isEmpty()) {
+            if (!group.hasRecords()) {
                 groups.removeFirst();
                 if (group.controlAction != null) {
                     group.controlAction.run();
                 }
                 releasedCount++;
-            } else if (remainingNanos <= 0 || group.records.getFirst().hasAllReads()) {
-                List<Invocation> batch = collectBatch(group, remainingNanos <= 0);
-                executor.submitRecords(batch);
-                releasedCount += batch.size();
+            } else if (remainingNanos <= 0 || group.records[group.firstIndex] != executor.findFirstIncompleteRecord()) {
+                Invocation[] batch = group.takeBatch(remainingNanos <= 0 ? null : executor.findFirstIncompleteRecord());
+                executor.submitRecords(Objects.requireNonNull(group.epoch), batch);
+                releasedCount += batch.length;
 
             } else {
                 scheduleTimer(remainingNanos);
@@ -111,16 +150,6 @@ public final class PrefetchWindow {
             }
         }
         return releasedCount;
-    }
-
-    private List<Invocation> collectBatch(Group group, boolean isOverdue) {
-        List<Invocation> batch = new ArrayList<>(Math.min(MAX_BATCH_SIZE, group.records.size()));
-        while (batch.size() < MAX_BATCH_SIZE
-                && !group.records.isEmpty()
-                && (isOverdue || group.records.getFirst().hasAllReads())) {
-            batch.add(group.records.removeFirst());
-        }
-        return batch;
     }
 
     private Group addControlAction(Runnable action) {

@@ -3,6 +3,7 @@ package io.keylane.engine.routing;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.Invocation;
@@ -18,7 +19,7 @@ import java.util.List;
 
 /**
  * Serializes each keyed record into a chunk for the task that owns its key, and admits the records of chunks. A task's own
- * records take the same path, so the outcome does not depend on the owner, and pending records are adjacent in memory.
+ * records are serialized too, so that the outcome does not depend on the owner. Lossless and immutable ones are not read back.
  */
 public final class RecordRouter {
     private static final int MAX_REUSED_CHUNK_BYTES = 2 << 20;
@@ -27,12 +28,20 @@ public final class RecordRouter {
     public static final class Route {
         private final int index;
         private final KeyedOperator operator;
+        private final boolean isLossless;
+        private final boolean sharesObjects;
 
         private Route(int index, KeyedOperator operator) {
             this.index = index;
             this.operator = operator;
+            Serializer<?> keys = operator.getOperation().keySerializer();
+            Serializer<?> records = operator.getOperation().recordSerializer();
+            isLossless = keys.isLossless() && records.isLossless();
+            sharesObjects = isLossless && keys.isImmutable() && records.isImmutable();
         }
     }
+
+    private record LocalRecord(Invocation invocation, Object key) {}
 
     private final int taskIndex;
     private final int[] keyGroupOwners;
@@ -45,6 +54,7 @@ public final class RecordRouter {
     private final boolean hasOrigins;
 
     private final int[] chunkRecordCounts;
+    private List<LocalRecord> localRecords = new ArrayList<>();
     private long bufferedBytes;
 
     public RecordRouter(
@@ -72,14 +82,30 @@ public final class RecordRouter {
     }
 
     /** Returns the serialized size of {@code record}. {@link #admitLocalRecords} must follow the poll that has emitted it. */
-    public int routeRecord(Route route, Object record, boolean hasDeadLetters, int partition, long offset) {
+    public int routeRecord(
+            Route route, Object record, boolean hasDeadLetters, Epoch epoch, int partition, long offset) {
         Operation.Process<Object, Object, Object> operation = route.operator.getOperation();
-        encoder.encodeKey(operation, record);
+        Object key = encoder.encodeKey(operation, record);
         int recordLength = encoder.encodeRecord(operation, record);
-        if (hasDeadLetters) {
+        if (hasDeadLetters && !route.isLossless) {
             encoder.checkReadable(operation);
         }
-        int owner = keyGroupOwners[encoder.getKeyHash() % keyGroupOwners.length];
+        int keyHash = encoder.getKeyHash();
+        int owner = keyGroupOwners[keyHash % keyGroupOwners.length];
+        if (owner == taskIndex && route.sharesObjects) {
+            OperatorKey operatorKey = createKey(route.operator, encoder.copyKey(), keyHash);
+            localRecords.add(new LocalRecord(
+                    new Invocation(
+                            operatorKey,
+                            epoch,
+                            record,
+                            partition,
+                            offset,
+                            Invocation.NO_SENDER,
+                            encoder.getByteCount()),
+                    key));
+            return recordLength;
+        }
         ByteWriter chunk = chunkWriters[owner];
         int oldSize = chunk.getSize();
         encoder.writeToChunk(chunk, route.index, partition, offset);
@@ -92,6 +118,13 @@ public final class RecordRouter {
 
     /** Admits the routed records whose keys this task owns. */
     public void admitLocalRecords(Epoch epoch) {
+        if (!localRecords.isEmpty()) {
+            for (LocalRecord record : localRecords) {
+                window.addRecord(record.invocation, record.key);
+            }
+            // A store into an old array would cost a memory fence.
+            localRecords = new ArrayList<>(localRecords.size());
+        }
         ByteWriter writer = chunkWriters[taskIndex];
         for (var chunk = new ByteReader(writer.getArray(), 0, writer.getSize()); chunk.getRemainingBytes() > 0; ) {
             admitRecord(chunk, epoch, Invocation.NO_SENDER);
@@ -133,9 +166,8 @@ public final class RecordRouter {
         } catch (Throwable exception) {
             throw new OperatorException(operation.name(), operator.locateRecord(partition, offset), exception);
         }
-        int keyHash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
-        OperatorKey operatorKey = new OperatorKey(operator, keyBytes, keyHash, keyGroupOwners.length);
-        recordCountsByKeyGroup[keyHash % keyGroupOwners.length]++;
+        OperatorKey operatorKey =
+                createKey(operator, keyBytes, KeyGroups.hashKey(chunk.getArray(), keyOffset, keyBytes.length));
         Invocation invocation =
                 new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start);
         invocation.setOrigin(origin);
@@ -143,6 +175,13 @@ public final class RecordRouter {
             invocation.setInputBytes(Arrays.copyOfRange(chunk.getArray(), recordOffset, recordOffset + recordLength));
         }
         window.addRecord(invocation, key);
+    }
+
+    /** Also counts a record of the key. */
+    private OperatorKey createKey(KeyedOperator operator, byte[] keyBytes, int keyHash) {
+        OperatorKey key = new OperatorKey(operator, keyBytes, keyHash, keyGroupOwners.length);
+        recordCountsByKeyGroup[key.getKeyGroup()]++;
+        return key;
     }
 
     public long getRecordCount(int keyGroup) {

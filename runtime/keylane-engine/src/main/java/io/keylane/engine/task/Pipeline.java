@@ -158,7 +158,12 @@ final class Pipeline {
                     node,
                     scope,
                     record -> outboxTarget.addRoutedRecord(router.routeRecord(
-                            route, record, hasDeadLetters, sources.getCurrentPartition(), sources.getCurrentOffset())));
+                            route,
+                            record,
+                            hasDeadLetters,
+                            sources.getEpoch(),
+                            sources.getCurrentPartition(),
+                            sources.getCurrentOffset())));
         }
         Output<Object> output = createOutput(node, scope);
         if (operation instanceof Operation.FlatMap) {

@@ -18,6 +18,7 @@ import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.FakeStorageNode;
+import io.keylane.stateclient.ReadBatch;
 import io.keylane.stateclient.StateClient;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
@@ -101,7 +102,7 @@ class LargeSegmentTest {
 
     private static final class SilentClient implements StateClient {
         @Override
-        public void readEntry(Read read) {}
+        public void readEntries(ReadBatch batch) {}
 
         @Override
         public void flushReads() {}

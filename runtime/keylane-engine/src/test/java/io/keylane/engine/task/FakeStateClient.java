@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.stateclient.ReadBatch;
 import io.keylane.stateclient.StateClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,15 +48,24 @@ final class FakeStateClient implements StateClient {
     }
 
     @Override
-    public void readEntry(Read read) {
+    public void readEntries(ReadBatch batch) {
+        for (int readIndex = 0; readIndex < batch.getReadCount(); readIndex++) {
+            queueRead(batch, readIndex);
+        }
+    }
+
+    private void queueRead(ReadBatch batch, int readIndex) {
         requestCount++;
         long readFloorEpoch = floorEpoch;
         queuedReads.add(() -> answerLater(timing.readNanos(), () -> {
-            byte[] cell =
-                    storage.readCell(read.getShard(), read.getKey(), drawEpoch(readFloorEpoch), random.nextBoolean());
+            byte[] cell = storage.readCell(
+                    batch.getShard(readIndex),
+                    batch.getKey(readIndex),
+                    drawEpoch(readFloorEpoch),
+                    random.nextBoolean());
             byte[] frame = new byte[cell.length + 4];
             System.arraycopy(cell, 0, frame, 3, cell.length);
-            return () -> read.handleCell(frame, 3, cell.length);
+            return () -> batch.handleCell(readIndex, frame, 3, cell.length);
         }));
     }
 
