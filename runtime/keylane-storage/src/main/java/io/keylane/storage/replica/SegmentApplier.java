@@ -188,12 +188,10 @@ public final class SegmentApplier {
     private BatchResult applyBatch(List<QueuedSegment> batch, List<CheckpointId> pinned) {
         BatchResult result = new BatchResult(new BitSet(), new ArrayList<>());
         LogReader reader = new LogReader(context);
-        long[] storeShards = new long[batch.size()];
-        Arrays.setAll(storeShards, index -> batch.get(index).segment.shard().getStoreShard());
         for (int index = 0; index < batch.size(); index++) {
             if (index % PREFETCH_SHARD_COUNT == 0) {
                 int end = Math.min(batch.size(), index + PREFETCH_SHARD_COUNT);
-                context.getStore().prefetchShards(Arrays.copyOfRange(storeShards, index, end));
+                prefetchChangedShards(batch.subList(index, end));
             }
             StagedSegment segment = batch.get(index).segment;
             ShardReplica shard = segment.shard();
@@ -204,6 +202,17 @@ public final class SegmentApplier {
             }
         }
         return result;
+    }
+
+    private void prefetchChangedShards(List<QueuedSegment> segments) {
+        long[] storeShards = new long[segments.size()];
+        int shardCount = 0;
+        for (QueuedSegment queued : segments) {
+            if (queued.segment.entryBytes() > 0) {
+                storeShards[shardCount++] = queued.segment.shard().getStoreShard();
+            }
+        }
+        context.getStore().prefetchShards(Arrays.copyOf(storeShards, shardCount));
     }
 
     private boolean tryApplySegment(StagedSegment segment, LogReader reader) {
