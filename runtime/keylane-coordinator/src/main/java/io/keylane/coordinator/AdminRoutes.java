@@ -1,5 +1,7 @@
 package io.keylane.coordinator;
 
+import java.util.Base64;
+import java.util.BitSet;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.monitoring.DashboardAssets;
@@ -68,6 +70,10 @@ final class AdminRoutes {
                 "GET",
                 "/erasure-scope",
                 query -> callLeader(leader -> leader.describeErasureScope(query.getOrDefault("job", ""))));
+        addConfirmedRoute("POST", "/erasures", query -> callLeader(leader -> leader.getErasures().tryAddErasure(
+                query.getOrDefault("id", ""), query.getOrDefault("job", ""), parseNumber(query, "job-id", Integer::parseInt), parsePin(query),
+                BitSet.valueOf(Base64.getUrlDecoder().decode(query.getOrDefault("shards", ""))))));
+        addConfirmedRoute("POST", "/erasures/rewritten", query -> callLeader(leader -> leader.getErasures().tryRecordRewrite(query.getOrDefault("id", ""), parseSavepoint(query))));
         addConfirmedRoute(
                 "POST",
                 "/decommission/wiped",

@@ -1,5 +1,7 @@
 package io.keylane.coordinator;
 
+import io.keylane.protocol.message.EditMessage.PurgeResponse;
+import io.keylane.protocol.message.EditMessage.PurgeRequest;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.message.BackupMessage;
@@ -29,6 +31,8 @@ final class ScriptedStorageNode implements MessageHandler {
     String diskFailure = "";
     String zone = "";
     boolean reportsBackups;
+String purgeWaitReason = "";
+final List<PurgeRequest> purgeRequests = new ArrayList<>();
     private final Map<Integer, BackupMessage.BackupPosition> backups = new TreeMap<>();
 
     private final Environment environment;
@@ -51,7 +55,10 @@ final class ScriptedStorageNode implements MessageHandler {
         } else if (message instanceof BackupMessage.BackupEntry entry) {
             environment.getTransport().sendMessage(senderName, new BackupMessage.BackupAck(entry.position()));
         }
-        if (message instanceof PlacementUpdate update) {
+        if (message instanceof PurgeRequest request) {
+            purgeRequests.add(request);
+            environment.getTransport().sendMessage(senderName, new PurgeResponse(request.purgeId(), purgeWaitReason, false));
+        } else if (message instanceof PlacementUpdate update) {
             placementVersions.merge(update.jobId(), update.placement().version(), Math::max);
         } else if (reportsBackups && message instanceof BackupMessage.Backup backup) {
             backups.put(backup.position().jobId(), backup.position());

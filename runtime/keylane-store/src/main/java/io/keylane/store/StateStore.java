@@ -1,5 +1,6 @@
 package io.keylane.store;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunSummary;
@@ -158,6 +159,19 @@ public interface StateStore extends AutoCloseable {
 
     /** Scans the current entries of {@code shard}, as {@link ShardSnapshot#scanEntries} does. */
     boolean scanEntries(long shard, ScanRange range, ByteWriter entries);
+
+    /** Selects the keys of {@link #searchKeys}. */
+    interface KeyPredicate {
+        boolean testKey(byte[] bytes, int offset, int length);
+    }
+
+    /**
+     * Like {@link #scanEntries}, but it may omit values, the keys that {@code predicate} rejects, and the entries that no segment
+     * after {@code changedAfter} has written. A page may end with an absent entry, after which the next one starts.
+     */
+    default boolean searchKeys(long shard, ScanRange range, CheckpointId changedAfter, KeyPredicate predicate, ByteWriter entries) {
+        return scanEntries(shard, range, entries);
+    }
 
     /** Returns a view of the shard's current position that later changes, deletion and expiry do not affect. */
     ShardSnapshot openSnapshot(long shard);

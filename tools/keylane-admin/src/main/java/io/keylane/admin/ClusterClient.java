@@ -1,5 +1,8 @@
 package io.keylane.admin;
 
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.ErasureScope;
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * refuses as invalid throws {@link StartupException}; any other failure {@link ClusterUnavailableException}. Immutable.
  */
 public final class ClusterClient {
+private static final int MAX_SHARD_COUNT_IN_URL = 16_384;
     private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(35);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -229,15 +233,40 @@ public final class ClusterClient {
 
     /** Returns when the coordinators have stored {@code location}, or have removed it unless {@code isRegistered}. */
     public void registerSavepoint(SavepointLocation location, boolean isRegistered) {
+        postUntilCommitted(isRegistered ? "/savepoints" : "/savepoints/forget", createSavepointParameters(location), "savepoints");
+    }
+
+    /** Has the coordinators purge the entries that were deleted in {@code shards}, or in all if there is none, through {@code checkpoint}. */
+    public void addErasure(String erasureId, String jobName, int jobId, CheckpointId checkpoint, int[] shards) {
+BitSet shardSet = new BitSet();
+Arrays.stream(shards).forEach(shardSet::set);
+        Map<String, String> parameters = createPinParameters(checkpoint);
+        parameters.putAll(Map.of("id", erasureId, "job", jobName, "job-id", Integer.toString(jobId)));
+        if (shardSet.length() <= MAX_SHARD_COUNT_IN_URL) {
+            parameters.put("shards", Base64.getUrlEncoder().encodeToString(shardSet.toByteArray()));
+        }
+        postUntilCommitted("/erasures", parameters, "erasures");
+    }
+
+    /** Records that the savepoint at {@code location} has no byte of an erasure any more. */
+    public void recordRewrite(String erasureId, SavepointLocation location) {
+        Map<String, String> parameters = createSavepointParameters(location);
+        parameters.put("id", erasureId);
+        postUntilCommitted("/erasures/rewritten", parameters, "erasures");
+    }
+
+    private Map<String, String> createSavepointParameters(SavepointLocation location) {
         Map<String, String> parameters = createPinParameters(location.checkpoint());
         parameters.putAll(Map.of("job", location.job(), "instance", location.jobInstanceId()));
-        parameters.putAll(
-                Map.of("host", location.host(), "path", location.path(), "directory-id", location.directoryId()));
+        parameters.putAll(Map.of("host", location.host(), "path", location.path(), "directory-id", location.directoryId()));
         parameters.put("security-directory", location.securityDirectory());
-        String path = isRegistered ? "/savepoints" : "/savepoints/forget";
+        return parameters;
+    }
+
+    private void postUntilCommitted(String path, Map<String, String> parameters, String listName) {
         retryRequest(() -> {
             if (!client.postJson(findLeaderAddress(), path, parameters, Boolean.class)) {
-                throw new IOException("The coordinators have not committed the change of their list of savepoints");
+                throw new IOException("The coordinators have not committed the change of their list of " + listName);
             }
             return true;
         });

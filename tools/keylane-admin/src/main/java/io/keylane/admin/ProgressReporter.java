@@ -33,6 +33,11 @@ public final class ProgressReporter {
                 rate > 0 ? ", about %d s left".formatted((long) Math.ceil((1 - fraction) / rate)) : ""));
     }
 
+    /** Like {@link #recordProgress}, for work that has no size. */
+    public void recordFraction(double fraction) {
+        printMessage(() -> (int) (100 * fraction) + "%");
+    }
+
     public void recordWait(String reason) {
         printMessage(() -> "waiting for " + reason);
     }

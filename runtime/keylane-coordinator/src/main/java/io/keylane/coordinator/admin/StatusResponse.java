@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedRecords those that commands have named
  * @param outputAgeMillis the time since the trigger of the newest checkpoint whose output is visible; null before the first
  * @param findings all that apply, the most severe first; never empty
+ * @param erasures the incomplete and the recent ones, oldest first
  */
 public record StatusResponse(
         String job,
@@ -55,18 +56,22 @@ public record StatusResponse(
         List<CoordinatorStatus> coordinators,
         @Nullable Long outputAgeMillis,
         List<TaskStatus> busiestTasks,
-        List<Finding> findings) {
+        List<Finding> findings, List<ErasureStatus> erasures) {
 
     public StatusResponse withFigures(
             Measurements newMeasurements,
             List<KeyStatus> newKeys,
             @Nullable Long newOutputAgeMillis,
             List<TaskStatus> newTasks) {
-        return copyStatus(diagnosis, newMeasurements, newKeys, newOutputAgeMillis, newTasks, findings);
+        return copyStatus(diagnosis, newMeasurements, newKeys, newOutputAgeMillis, newTasks, findings, erasures);
     }
 
     public StatusResponse withDiagnosis(String newDiagnosis, List<Finding> newFindings) {
-        return copyStatus(newDiagnosis, measurements, keys, outputAgeMillis, busiestTasks, newFindings);
+        return copyStatus(newDiagnosis, measurements, keys, outputAgeMillis, busiestTasks, newFindings, erasures);
+    }
+
+    public StatusResponse withErasures(List<ErasureStatus> newErasures) {
+        return copyStatus(diagnosis, measurements, keys, outputAgeMillis, busiestTasks, findings, newErasures);
     }
 
     private StatusResponse copyStatus(
@@ -75,7 +80,7 @@ public record StatusResponse(
             List<KeyStatus> newKeys,
             @Nullable Long newOutputAgeMillis,
             List<TaskStatus> newTasks,
-            List<Finding> newFindings) {
+            List<Finding> newFindings, List<ErasureStatus> newErasures) {
         return new StatusResponse(
                 job,
                 jobState,
@@ -101,8 +106,7 @@ public record StatusResponse(
                 skippedRecords,
                 coordinators,
                 newOutputAgeMillis,
-                newTasks,
-                newFindings);
+                newTasks, newFindings, newErasures);
     }
 
     /** Returns the nodes from which a new leader has yet to hear. */

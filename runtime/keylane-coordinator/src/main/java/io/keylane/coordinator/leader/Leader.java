@@ -1,5 +1,7 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.protocol.message.EditMessage;
+import io.keylane.coordinator.leader.edit.ErasureScheduler;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
@@ -69,7 +71,8 @@ public final class Leader implements MessageHandler {
     private final LeaderContext context;
     private final StorageRegistry storage;
     private final StorageAdmin storageAdmin;
-    private final JobMonitors monitors;
+    private final ErasureScheduler erasures;
+private final JobMonitors monitors;
     private final JobControllers controllers;
     private final LookupSubscribers lookupSubscribers;
     private EventLoop.ScheduledAction tickAction;
@@ -86,7 +89,8 @@ public final class Leader implements MessageHandler {
         this.context = new LeaderContext(environment, settings, state, log, term, sentMessageCount);
         this.storage = new StorageRegistry(context);
         this.storageAdmin = new StorageAdmin(context, storage);
-        this.monitors = new JobMonitors(context, storage, registry, coordinators);
+        this.erasures = new ErasureScheduler(context, storage);
+this.monitors = new JobMonitors(context, storage, registry, coordinators);
         this.lookupSubscribers = new LookupSubscribers(context, storage.recovery::isPending);
         this.controllers = new JobControllers(context, storage);
         storage.recovery.clusterBackups.requireBackup();
@@ -147,7 +151,9 @@ public final class Leader implements MessageHandler {
             lookupSubscribers.handleSubscription(senderName, subscription);
         } else if (message instanceof EditRequest request) {
             handleEditRequest(senderName, request);
-        }
+        } else if (message instanceof EditMessage.PurgeResponse response) {
+erasures.handleResponse(senderName, response);
+}
     }
 
     @Override
@@ -181,6 +187,7 @@ public final class Leader implements MessageHandler {
     public void close() {
         tickAction.cancel();
         monitors.close();
+erasures.close();
         RuntimeException cause =
                 new IllegalStateException("The leadership of term=%d has ended".formatted(context.term));
         controllers.forEachController(controller -> controller.close(cause));
@@ -202,7 +209,8 @@ public final class Leader implements MessageHandler {
     }
 
     public StatusResponse getStatus(@Nullable String jobName, boolean showsKeys) {
-        return monitors.createStatus(controllers.findController(jobName), showsKeys);
+        StatusResponse status = monitors.createStatus(controllers.findController(jobName), showsKeys);
+return status.withErasures(erasures.listErasures(status.job()));
     }
 
     /** Shows the first job if {@code jobName} is null. */
@@ -246,7 +254,11 @@ public final class Leader implements MessageHandler {
         return jobIds.isEmpty();
     }
 
-    public ErasureScope describeErasureScope(String jobName) {
+    public ErasureScheduler getErasures() {
+return erasures;
+}
+
+public ErasureScope describeErasureScope(String jobName) {
         return ErasureScopes.describeScope(context.state, storage, jobName);
     }
 
@@ -397,6 +409,7 @@ public final class Leader implements MessageHandler {
         controllers.removeUnusedControllers();
         controllers.forEachController(JobController::update);
         controllers.forEachController(monitors::updateProgress);
+erasures.advanceErasures();
         storageAdmin.update();
         tickAction = context.environment
                 .getMainLoop()
@@ -501,7 +514,12 @@ public final class Leader implements MessageHandler {
             return this::backUpClusterRecord;
         }
 
-        /** A restoration does not call it, because what that adds has come from a backup. */
+        @Override
+public Runnable visitRecordErasure(Change.RecordErasure change) {
+return this::backUpClusterRecord;
+}
+
+/** A restoration does not call it, because what that adds has come from a backup. */
         private void backUpClusterRecord() {
             storage.recovery.clusterBackups.requireBackup();
             storage.recovery.handleCommit();

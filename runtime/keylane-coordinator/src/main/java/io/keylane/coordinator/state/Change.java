@@ -41,6 +41,8 @@ public sealed interface Change {
         R visitRecordFormerHolders(RecordFormerHolders change);
 
         R visitRegisterSavepoint(RegisterSavepoint change);
+
+R visitRecordErasure(RecordErasure change);
     }
 
     <R> R accept(Visitor<R> visitor);
@@ -421,6 +423,14 @@ public sealed interface Change {
         @Override
         public <R> R accept(Visitor<R> visitor) {
             return visitor.visitRecordFormerHolders(this);
+        }
+    }
+
+    /** Adds or replaces an erasure of the {@link ErasureRegistry}, whose revision its command expects. That command names no job. */
+    record RecordErasure(StoredErasure erasure) implements Change {
+        @Override
+        public <R> R accept(Visitor<R> visitor) {
+            return visitor.visitRecordErasure(this);
         }
     }
 

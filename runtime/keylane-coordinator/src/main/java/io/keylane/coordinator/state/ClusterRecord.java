@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 
@@ -14,7 +15,7 @@ public record ClusterRecord(
         List<KnownJob> jobs,
         Map<String, Integer> retiredAttempts,
         StorageMembership storageMembership,
-        SavepointRegistry savepoints) {
+        SavepointRegistry savepoints, @Nullable ErasureRegistry erasures) {
 
     /**
      * What orders the logs of one cluster, of which a later one starts again at term 1 after a loss.
@@ -62,12 +63,12 @@ public record ClusterRecord(
     }
 
     public ClusterRecord withIdentity(LogIdentity newIdentity) {
-        return new ClusterRecord(newIdentity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints);
+        return new ClusterRecord(newIdentity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints, erasures);
     }
 
     /** Returns the next revision of this record. */
     public ClusterRecord withJobs(int newHighestJobId, List<KnownJob> newJobs) {
         return new ClusterRecord(
-                identity.advanceRevision(), newHighestJobId, newJobs, retiredAttempts, storageMembership, savepoints);
+                identity.advanceRevision(), newHighestJobId, newJobs, retiredAttempts, storageMembership, savepoints, erasures);
     }
 }

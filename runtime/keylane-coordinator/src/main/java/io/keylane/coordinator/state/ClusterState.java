@@ -65,7 +65,7 @@ public final class ClusterState {
             @Nullable LogIdentity identity,
             List<KnownJob> lostJobs,
             Map<String, String> zonesByNode,
-            List<String> discardedInstanceIds) {}
+            List<String> discardedInstanceIds, @Nullable ErasureRegistry erasures) {}
 
     private static final int MAX_DISCARDED_INSTANCE_COUNT = 64;
 
@@ -77,7 +77,8 @@ public final class ClusterState {
     private final Deque<String> discardedInstanceIds = new ArrayDeque<>();
     private StorageMembership storageMembership = StorageMembership.INITIAL;
     private SavepointRegistry savepoints = SavepointRegistry.EMPTY;
-    private JobIds jobIds = new JobIds(0, List.of());
+    private ErasureRegistry erasures = ErasureRegistry.EMPTY;
+private JobIds jobIds = new JobIds(0, List.of());
     private LogIdentity identity = LogIdentity.NONE;
 
     public LogIdentity getIdentity() {
@@ -107,8 +108,11 @@ public final class ClusterState {
                                 listLostJobs().stream())
                         .toList(),
                 new TreeMap<>(retiredAttempts),
-                storageMembership,
-                savepoints);
+                storageMembership, savepoints, erasures);
+    }
+
+    public ErasureRegistry getErasures() {
+        return erasures;
     }
 
     public SavepointRegistry getSavepoints() {
@@ -196,7 +200,7 @@ public final class ClusterState {
                 identity,
                 listLostJobs(),
                 zonesByNode,
-                listDiscardedInstanceIds()));
+                listDiscardedInstanceIds(), erasures));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
@@ -204,7 +208,8 @@ public final class ClusterState {
         Snapshot stored = StoredFormat.SNAPSHOT.decodeValue(bytes);
         state.storageMembership = stored.storageMembership();
         state.savepoints = Objects.requireNonNullElse(stored.savepoints(), SavepointRegistry.EMPTY);
-        state.jobIds = new JobIds(stored.highestJobId(), stored.lostJobs());
+        state.erasures = Objects.requireNonNullElse(stored.erasures(), ErasureRegistry.EMPTY);
+state.jobIds = new JobIds(stored.highestJobId(), stored.lostJobs());
         state.identity = Objects.requireNonNullElse(stored.identity(), LogIdentity.NONE);
         state.retiredAttempts.putAll(stored.retiredAttempts());
         state.zonesByNode.putAll(stored.zonesByNode());
@@ -266,6 +271,7 @@ public final class ClusterState {
             }
             record.retiredAttempts().forEach((name, attempt) -> retiredAttempts.merge(name, attempt, Math::max));
             savepoints = savepoints.mergeRegistry(record.savepoints());
+erasures = erasures.mergeRegistry(Objects.requireNonNullElse(record.erasures(), ErasureRegistry.EMPTY));
             storageMembership = storageMembership.mergeMembership(record.storageMembership());
         }
         identity = identity.mergeIdentity(record.identity());
@@ -421,6 +427,13 @@ public final class ClusterState {
         public Boolean visitRegisterSavepoint(Change.RegisterSavepoint change) {
             boolean isCurrent = expectedRevision == savepoints.revision();
             savepoints = isCurrent ? savepoints.applyChange(change) : savepoints;
+            return isCurrent;
+        }
+
+        @Override
+        public Boolean visitRecordErasure(Change.RecordErasure change) {
+            boolean isCurrent = expectedRevision == erasures.revision();
+            erasures = isCurrent ? erasures.putErasure(change.erasure()) : erasures;
             return isCurrent;
         }
 

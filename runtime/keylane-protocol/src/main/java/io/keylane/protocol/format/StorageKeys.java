@@ -118,6 +118,18 @@ public final class StorageKeys {
         return reader.readVarInt() - 1;
     }
 
+    /** Consumes a key up to the length of its owner's key, and returns the id of its state or timers, or -1 for an internal entry. */
+    public static int readOwnerId(ByteReader reader) {
+        int prefix = reader.readVarInt();
+        if (prefix != TIMER_PREFIX && prefix != RESERVED_PREFIX) {
+            return prefix - 1;
+        } else if (prefix == RESERVED_PREFIX && reader.readByte() != 0) {
+            return -1;
+        }
+        reader.skipBytes(Long.BYTES);
+        return reader.readVarInt();
+    }
+
     public static DecodedKey decodeKey(byte[] storageKey) {
         ByteReader reader = new ByteReader(storageKey);
         int prefix = reader.readVarInt();

@@ -135,7 +135,7 @@ public sealed interface EditMessage extends Message {
      * Asks a storage node to drop what a job has deleted or overwritten in {@code shards} up to {@code checkpoint} from its
      * log and its runs, or, if {@code shards} is empty, to overwrite its store's free space. Repeated until the response says that it is complete.
      *
-     * @param purgeId one more than that of the erasure's previous round, whose shards the node rewrites again only if it has copied them since
+     * @param purgeId identifies a round; the node rewrites the shards of the previous round for {@code checkpoint} again only if it has copied them since
      * @param jobId 0 for a node outside the job's placement, which purges only what deleted jobs have left
      * @param deletedJobIds the node first waits until it has deleted these jobs
      */

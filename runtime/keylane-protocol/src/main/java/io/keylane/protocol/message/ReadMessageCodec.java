@@ -44,7 +44,7 @@ final class ReadMessageCodec {
             writeHeader(RESPONSE, response.client(), writer);
             writeFlags(response.status(), response.isStateOnDevice(), writer);
             writeArray(response.results(), writer);
-        } else if (message instanceof ScanRequest scan) {
+        } else if (message instanceof ScanRequest scan && scan.search() == null) {
             writeHeader(SCAN_REQUEST, scan.client(), writer);
             writer.writeVarLong(scan.requestId());
             writer.writeSignedVarLong(scan.shard());
@@ -97,8 +97,7 @@ final class ReadMessageCodec {
                                 reader.readSizedBytes(),
                                 reader.readSizedBytes(),
                                 readInt(reader),
-                                readInt(reader),
-                                reader.readByte() != 0);
+                                readInt(reader), reader.readByte() != 0, null);
                     default -> {
                         long requestId = reader.readVarLong();
                         int flags = reader.readVarInt();

@@ -202,6 +202,7 @@ public sealed interface StorageMessage extends Message {
      * @param maxBytes the page ends with the entry that reaches this size; 0 leaves the bound to the node
      * @param isTail whether to read the last page of a bounded range, still in ascending order; it is then the last if no entry
      *     precedes it. Not for pinned scans.
+     * @param search if not null, the scan is never fenced, and {@code maxEntryCount} counts the examined entries
      */
     record ScanRequest(
             Client client,
@@ -213,8 +214,7 @@ public sealed interface StorageMessage extends Message {
             byte[] toKey,
             int maxEntryCount,
             int maxBytes,
-            boolean isTail)
-            implements StorageMessage {
+            boolean isTail, @Nullable KeySearch search) implements StorageMessage {
         public ScanRequest(
                 Client client,
                 long requestId,
@@ -224,9 +224,19 @@ public sealed interface StorageMessage extends Message {
                 byte[] fromKey,
                 byte[] toKey,
                 int maxEntryCount) {
-            this(client, requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount, 0, false);
+            this(client, requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount, 0, false, null);
         }
     }
+
+    /**
+     * Lets a scan omit values, the entries that have not changed after {@code changedAfter}, and those that the filter
+     * excludes. A page may end with an absent entry, after which the next one starts.
+     *
+     * @param keyStateIds the states and timers whose keys are tested
+     * @param mapKeyStateIds the states whose map keys are tested
+     * @param filterWords a Bloom filter of the store, for hashes with {@code hashSeed}
+     */
+    record KeySearch(CheckpointId changedAfter, int[] keyStateIds, int[] mapKeyStateIds, long hashSeed, long[] filterWords) {}
 
     /** A page without deleted entries. It has at least one entry unless {@code isLast} or the status is not OK. */
     record ScanResponse(Client client, long requestId, Status status, byte[] entries, boolean isLast)

@@ -1,5 +1,6 @@
 package io.keylane.storage.read;
 
+import io.keylane.protocol.message.StorageMessage.KeySearch;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.ScanResponse;
@@ -66,15 +67,23 @@ final class ScanTask implements ReaderPool.Task {
                 this::tryReserveCell,
                 request.isTail());
         try {
-            isLast = snapshot != null
-                    ? snapshot.scanEntries(range, entries)
-                    : context.getStore().scanEntries(shard.getStoreShard(), range, entries);
+            isLast = readPage(range);
             isRead = isLast || entries.getSize() > 0;
         } catch (StoreException exception) {
             context.recordCorruption(exception);
             isCorrupt = true;
         }
         responder.addResultBytes(entries.getSize() - reservedBytes);
+    }
+
+    private boolean readPage(ScanRange range) {
+        KeySearch search = request.search();
+        if (snapshot != null) {
+            return snapshot.scanEntries(range, entries);
+        } else if (search == null) {
+            return context.getStore().scanEntries(shard.getStoreShard(), range, entries);
+        }
+        return context.getStore().searchKeys(shard.getStoreShard(), range, search.changedAfter(), new SearchFilter(search), entries);
     }
 
     private boolean tryReserveCell(int cellBytes) {

@@ -1,5 +1,6 @@
 package io.keylane.storage.replica;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.EditMessage.PurgeRequest;
 import io.keylane.storage.runtime.StorageContext;
 import java.util.Arrays;
@@ -18,13 +19,15 @@ public final class JobPurges {
     private record ShardVersion(ShardReplica shard, boolean isOwned, long generation) {}
 
     private static final class Purge {
-        final Set<ShardVersion> shards;
+        final CheckpointId checkpoint;
+final Set<ShardVersion> shards;
         final boolean hasRewritten;
         final CompletableFuture<Boolean> storeResult;
         boolean isAwaitingDeletions;
         boolean areFilesDeleted;
 
-        Purge(Set<ShardVersion> shards, boolean hasRewritten, CompletableFuture<Boolean> storeResult) {
+        Purge(CheckpointId checkpoint, Set<ShardVersion> shards, boolean hasRewritten, CompletableFuture<Boolean> storeResult) {
+this.checkpoint = checkpoint;
             this.shards = shards;
             this.hasRewritten = hasRewritten;
             this.storeResult = storeResult;
@@ -56,12 +59,14 @@ public final class JobPurges {
     /** Advances a purge, and returns what it waits for, or an empty string once it is complete. */
     public String advancePurge(PurgeRequest request) {
         Purge purge = purges.get(request.purgeId());
-        if (purge == null) {
-            return startPurge(request);
-        } else if (!purge.storeResult.isDone()) {
+        return purge == null ? startPurge(request) : continuePurge(purge);
+    }
+
+    private String continuePurge(Purge purge) {
+        if (!purge.storeResult.isDone()) {
             return "a rewrite of its store, which also waits for running exports and savepoints";
         } else if (!purge.storeResult.join()) {
-            purges.remove(request.purgeId());
+            purges.values().remove(purge);
             return "the repair of a damaged shard";
         } else if (trimmer.isPurging()) {
             return "the trimming of its log";
@@ -90,6 +95,15 @@ public final class JobPurges {
         } else if (!job.getSpiller().isIdle()) {
             return "the segments that a repair has spilled";
         }
+        // It may be that of an earlier leader, whose work is not repeated.
+        Purge previous = purges.values().stream()
+                .filter(purge -> purge.checkpoint.equals(request.checkpoint()) && !purge.shards.isEmpty())
+                .reduce((earlier, later) -> later)
+                .orElse(null);
+        String previousWaitReason = previous == null ? "" : continuePurge(previous);
+        if (!previousWaitReason.isEmpty()) {
+            return previousWaitReason;
+        }
         if (purges.size() == MAX_PURGE_COUNT) {
             purges.remove(purges.keySet().iterator().next());
         }
@@ -98,14 +112,14 @@ public final class JobPurges {
                 .filter(Objects::nonNull)
                 .map(shard -> new ShardVersion(shard, shard.isOwned(), shard.getGeneration()))
                 .toList();
-        Purge previous = purges.get(request.purgeId() - 1);
-        Set<ShardVersion> purgedShards = previous != null && previous.areFilesDeleted ? previous.shards : Set.of();
+        
+        Set<ShardVersion> purgedShards = previous != null ? previous.shards : Set.of();
         List<Long> storeShards = shards.stream()
                 .filter(version -> !purgedShards.contains(version))
                 .map(version -> version.shard.getStoreShard())
                 .toList();
         CompletableFuture<Boolean> storeResult = new CompletableFuture<>();
-        purges.put(request.purgeId(), new Purge(Set.copyOf(shards), !storeShards.isEmpty(), storeResult));
+        purges.put(request.purgeId(), new Purge(request.checkpoint(), Set.copyOf(shards), !storeShards.isEmpty(), storeResult));
         // The apply loop first finishes the deletion of shards that have moved away.
         context.runTask(context.getApplyLoop(), () -> purgeStore(context, request, storeShards, storeResult));
         if (!storeShards.isEmpty()) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * truncated, and a segment's offset is a unique nonce. Segments are small because the JVM uses the processor's AES instructions only after
  * thousands of calls.
  */
-final class PartCipher {
+public final class PartCipher {
     private static final int SALT_BYTES = 16;
     private static final int TAG_BYTES = 16;
     private static final int NONCE_BYTES = 12;
@@ -32,12 +32,12 @@ final class PartCipher {
     private final byte[] dataKey;
     private final long runId;
 
-    PartCipher(byte[] dataKey, long runId) {
+    public PartCipher(byte[] dataKey, long runId) {
         this.dataKey = dataKey;
         this.runId = runId;
     }
 
-    byte[] encryptPart(int partIndex, byte[] plaintext) {
+    public byte[] encryptPart(int partIndex, byte[] plaintext) {
         if (dataKey.length == 0) {
             return plaintext;
         }
@@ -54,7 +54,7 @@ final class PartCipher {
     }
 
     /** Returns null if {@code part} is damaged, or has another key or position. */
-    byte @Nullable [] decryptPart(int partIndex, byte[] part) {
+    public byte @Nullable [] decryptPart(int partIndex, byte[] part) {
         if (dataKey.length == 0) {
             return part;
         }

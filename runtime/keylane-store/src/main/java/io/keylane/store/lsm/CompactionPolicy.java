@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import java.util.Collections;
 import io.keylane.api.state.State;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
@@ -36,7 +37,7 @@ final class CompactionPolicy {
     private static final double MAX_GARBAGE_FRACTION = 0.4;
 
     /** A time partition is mostly expired at about this fraction of its shard. */
-    private static final double MAX_EXPIRED_FRACTION_PER_RUN = 0.19;
+    private static final double MAX_EXPIRED_FRACTION = 0.2;
 
     enum Purpose {
         /** The merge drops expired entries, and mixes no time partitions. */
@@ -72,7 +73,7 @@ final class CompactionPolicy {
     List<Choice> listChoices(List<RunStatistics> runs, long watermark) {
         List<Choice> choices = new ArrayList<>();
         addExpiredRuns(runs, watermark, choices);
-        addPartlyExpiredRuns(runs, watermark, choices);
+        addPartlyExpiredRun(runs, watermark, choices);
         if (choices.isEmpty() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
             choices.add(new Choice(0, runs.size(), Purpose.SPACE));
         }
@@ -105,14 +106,13 @@ final class CompactionPolicy {
         }
     }
 
-    /** A run that covers several partitions, as after an import, is rewritten alone, and so shrinks until partitions replace it. */
-    private static void addPartlyExpiredRuns(List<RunStatistics> runs, long watermark, List<Choice> choices) {
-        double maxExpiredBytes = MAX_EXPIRED_FRACTION_PER_RUN * sumDataBytes(runs);
-        for (int index = 1; index < runs.size() && choices.isEmpty(); index++) {
-            RunStatistics run = runs.get(index);
-            if (run.getMedianExpiry() != State.NO_EXPIRY && run.estimateExpiredBytes(watermark) >= maxExpiredBytes) {
-                choices.add(new Choice(index, index + 1, Purpose.EXPIRY));
-            }
+    /** Runs that cover several partitions, as after an import, are rewritten one by one, and so shrink until partitions replace them. */
+    private static void addPartlyExpiredRun(List<RunStatistics> runs, long watermark, List<Choice> choices) {
+        List<Long> expiredBytes = runs.stream().map(run -> run.getMedianExpiry() == State.NO_EXPIRY ? 0 : run.estimateExpiredBytes(watermark)).toList();
+        long totalExpiredBytes = expiredBytes.stream().mapToLong(Long::longValue).sum();
+        if (choices.isEmpty() && runs.size() > 1 && totalExpiredBytes > MAX_EXPIRED_FRACTION * sumDataBytes(runs)) {
+            int index = expiredBytes.indexOf(Collections.max(expiredBytes));
+            choices.add(new Choice(index, index + 1, Purpose.EXPIRY));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunSummary;
@@ -384,6 +385,17 @@ public final class LsmStateStore implements StateStore {
         try {
             Shard shard = shards.findShard(shardId);
             return shard == null || RangeScanner.scanShard(shard, range, entries);
+        } finally {
+            context.readEpochs().endRead(epoch);
+        }
+    }
+
+    @Override
+    public boolean searchKeys(long shardId, ScanRange range, CheckpointId changedAfter, KeyPredicate predicate, ByteWriter entries) {
+        ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
+        try {
+            Shard shard = shards.findShard(shardId);
+            return shard == null || KeySearcher.searchKeys(shard, range, changedAfter, predicate, entries);
         } finally {
             context.readEpochs().endRead(epoch);
         }

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import java.util.function.UnaryOperator;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.store.ScanRange;
@@ -24,6 +25,10 @@ final class RangeScanner {
     }
 
     static List<SortedCursor> openCursors(Shard shard, byte[] fromKey, byte[] toKey) {
+        return openCursors(shard, fromKey, toKey, runs -> runs);
+    }
+
+    static List<SortedCursor> openCursors(Shard shard, byte[] fromKey, byte[] toKey, UnaryOperator<Run[]> runSelector) {
         long reclaimedExpiry = shard.position.watermark();
         ShardView view = shard.getReadableView();
         List<SortedCursor> sources = new ArrayList<>();
@@ -31,7 +36,7 @@ final class RangeScanner {
             reclaimedExpiry = Math.max(reclaimedExpiry, memtable.getReclaimedExpiry());
             sources.add(memtable.openCursor(fromKey, toKey).raiseReclaimedExpiry(reclaimedExpiry));
         }
-        for (RunCursor cursor : RunCursor.openCursors(view.runs(), fromKey, toKey)) {
+        for (RunCursor cursor : RunCursor.openCursors(runSelector.apply(view.runs()), fromKey, toKey)) {
             sources.add(cursor.raiseReclaimedExpiry(
                     Math.max(reclaimedExpiry, cursor.getRun().getReclaimedExpiry())));
         }

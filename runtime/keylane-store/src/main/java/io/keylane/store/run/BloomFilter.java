@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * Operations on a Bloom filter, which is an array of words. A key sets three bits in each of two adjacent words, so a
  * query takes one cache miss. Merging adjacent pairs of words gives a filter of the same keys with half the size.
  */
-final class BloomFilter {
+public final class BloomFilter {
     /** Stands for a filter that is not in memory. */
     static final long[] MATCH_ALL = {-1, -1};
 
@@ -24,7 +24,7 @@ final class BloomFilter {
 
     private BloomFilter() {}
 
-    static long[] createFilter(LongArrayList hashes) {
+    public static long[] createFilter(LongArrayList hashes) {
         long[] words = new long[planWordCount(hashes.size())];
         long[] elements = hashes.elements();
         for (int number = 0; number < hashes.size(); number++) {
@@ -42,7 +42,7 @@ final class BloomFilter {
         return wordCount > MAX_SMALL_WORD_COUNT ? wordCount : Integer.highestOneBit(wordCount + wordCount / 2);
     }
 
-    static boolean mayContainHash(long[] words, long hash) {
+    public static boolean mayContainHash(long[] words, long hash) {
         return testExclusion(words, getWordIndex(words, hash), getFirstMask(hash), getSecondMask(hash)) == 0;
     }
 

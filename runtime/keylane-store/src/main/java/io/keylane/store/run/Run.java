@@ -41,6 +41,9 @@ public final class Run {
     /** The lock of the store guards this, and the manifest records it. */
     private CheckpointId endCheckpoint = CheckpointId.INITIAL;
 
+    /** No entry is newer, whereas flushes without entries and purges advance {@code endCheckpoint}. */
+    private volatile CheckpointId firstEndCheckpoint = CheckpointId.INITIAL;
+
     /** Changes hold the lock of the store, and the manifest records it. */
     private volatile long reclaimedExpiry = Long.MIN_VALUE;
 
@@ -162,6 +165,15 @@ public final class Run {
 
     public void setEndCheckpoint(CheckpointId checkpoint) {
         endCheckpoint = checkpoint;
+        if (firstEndCheckpoint.equals(CheckpointId.INITIAL)) {
+            firstEndCheckpoint = checkpoint;
+        }
+    }
+
+    /** Needs no lock. */
+    public boolean mayHaveChangesAfter(CheckpointId checkpoint) {
+        CheckpointId end = firstEndCheckpoint;
+        return end.isAfter(checkpoint) || end.equals(CheckpointId.INITIAL);
     }
 
     /**

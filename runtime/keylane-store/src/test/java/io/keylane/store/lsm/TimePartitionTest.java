@@ -1,5 +1,9 @@
 package io.keylane.store.lsm;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.keylane.store.ShardPosition;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.keylane.protocol.CheckpointId;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,13 +72,21 @@ final class TimePartitionTest {
         verifySpaceForThreeRetentionPeriods();
     }
 
-    @Test
-    void holdsFewExpiredBytesAfterImportAsOneRun() {
-        ByteWriter entries = new ByteWriter();
-        store.scanEntries(0, new ScanRange(new byte[0], new byte[0], Integer.MAX_VALUE, Integer.MAX_VALUE), entries);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void holdsFewExpiredBytesAfterImportOfRunsThatEachCoverAllTimes(int runCount) {
         store = openStore(new SimulatedStoreDisk(), 8);
-        store.applySegment(0, createPosition(epoch), entries.toByteArray());
-        assertThat(listRunSizes()).hasSize(1);
+        model.deleteShard(0);
+        for (int run = 0; run < runCount; run++) {
+            Segment segment = new Segment();
+            for (int number = run; number < TTL_EPOCH_COUNT * KEYS_PER_EPOCH; number += runCount) {
+                segment.put(formatKey(number), VALUE, epoch + 1L + number / KEYS_PER_EPOCH);
+            }
+            var position = new ShardPosition(new CheckpointId(1, run + 1), Long.MIN_VALUE);
+            model.applySegment(0, position, segment.encode());
+            store.applySegment(0, position, segment.encode());
+            assertThat(listRunSizes()).hasSize(run + 1);
+        }
 
         verifySpaceForThreeRetentionPeriods();
     }

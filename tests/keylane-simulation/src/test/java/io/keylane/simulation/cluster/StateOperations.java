@@ -1,5 +1,12 @@
 package io.keylane.simulation.cluster;
 
+import io.keylane.transfer.editor.ToolReaders;
+import io.keylane.stateclient.PageReader;
+import io.keylane.coordinator.leader.Leader;
+import io.keylane.transfer.editor.ErasureSearch;
+import io.keylane.transfer.editor.ErasedKeys;
+import java.util.function.Consumer;
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -15,7 +22,7 @@ import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.testing.SimulatedNode;
-import io.keylane.transfer.editor.DiskPurge;
+
 import io.keylane.transfer.editor.EditException;
 import io.keylane.transfer.editor.KeyEraser;
 import io.keylane.transfer.editor.ShardEntries;
@@ -137,8 +144,7 @@ public final class StateOperations {
     }
 
     private void renewPin(CheckpointId pin) {
-        var unused = cluster.callLeader(leader ->
-                CompletableFuture.completedFuture(pin).thenAccept(checkpoint -> leader.renewPin(job.name, checkpoint)));
+        runOnLeader(leader -> leader.renewPin(job.name, pin));
     }
 
     private void runImport(StateExport savepoint) {
@@ -189,26 +195,51 @@ public final class StateOperations {
         return commit;
     }
 
+    /** The search first runs up to two rounds beside the job. One that takes too long is abandoned. */
     private void runErasure(String key) {
+        List<byte[]> keys = List.of(key.getBytes(UTF_8));
+        long hashSeed = random.nextLong();
+        var target = new ErasedKeys.Target(Program.FIRST_OPERATOR, "", ErasedKeys.KeyDigest.computeDigests(hashSeed, keys));
+        runRounds(key, new ErasureSearch(new ErasedKeys(hashSeed, List.of(target)), keys), random.nextInt(3));
+    }
+
+    private void runRounds(String key, ErasureSearch search, int roundCount) {
+        if (roundCount == 0) {
+            deleteEntries(key, search);
+            return;
+        }
+        SimulatedNode node = cluster.getSimulation().startNode("tool-" + toolCount++);
+        CompletableFuture<PinnedCheckpoint> pinRequest = cluster.callLeader(leader -> leader.pinCheckpoint(job.name));
+        CompletableFuture<Boolean> round = pinRequest.thenComposeAsync(pin -> {
+            runOnLeader(leader -> leader.releasePin(job.name, pin.checkpoint()));
+            PageReader reader = ToolReaders.openReader(node, pin, cluster.getConfiguration().worker().client());
+            return search.runRound(new ErasureSearch.Source(reader, pin.checkpoint(), pin.catalog(), pin.placement()), 0);
+        }, node.getMainLoop());
+        cluster.getSimulation().schedule(TIMEOUT_POLL_COUNT * POLL_NANOS, () -> round.complete(false));
+        var unused = round.whenComplete((isComplete, failure) -> cluster.getSimulation().schedule(random.nextLong(10 * POLL_NANOS), () -> {
+            pinRequest.cancel(false);
+            node.crash();
+            runRounds(key, search, roundCount - 1);
+        }));
+    }
+
+    /** The purge trims logs early. It never ends if a node is lost, so the run checks only that it does no harm. */
+    private void deleteEntries(String key, ErasureSearch search) {
         StateEditor editor = startEditor(null);
-        SimulatedNode node = tool;
+        String erasureId = "erasure-" + toolCount;
         superviseTool(
                 editor.startEdit().thenCompose(grant -> {
                     job.getChecker().expectErasure(grant.attempt(), Program.FIRST_OPERATOR, key);
-                    return KeyEraser.eraseKeys(editor, grant, Program.FIRST_OPERATOR, List.of(key.getBytes(UTF_8)))
-                            .thenCompose(erasure -> editor.finishEdit(new long[0])
-                                    .thenRun(() -> startPurge(node, editor, grant, erasure)));
+                    return KeyEraser.eraseKeys(editor, search, grant.catalog(), 0, 1, "")
+                            .thenCompose(deletion -> editor.finishEdit(new long[0]))
+                            .thenAccept(checkpoint -> runOnLeader(leader -> leader.getErasures().tryAddErasure(erasureId, job.name, grant.jobId(), checkpoint, new BitSet())));
                 }),
                 () -> runErasure(key),
                 () -> isBusy = false);
     }
 
-    /** The purge trims logs early. It never ends if a node is lost, so the run checks only that it does no harm. */
-    private void startPurge(SimulatedNode node, StateEditor editor, EditGrant grant, KeyEraser.Erasure erasure) {
-        List<String> nodeNames =
-                editor.getPlacement().nodes().stream().map(NodeEndpoint::name).toList();
-        var unused = new DiskPurge(node, grant.jobId(), nodeNames, erasure.checkpoint(), erasure.shards()).startPurge();
-        cluster.getSimulation().schedule(TIMEOUT_POLL_COUNT * POLL_NANOS, node::crash);
+    private void runOnLeader(Consumer<Leader> action) {
+        var unused = cluster.callLeader(leader -> CompletableFuture.completedFuture(leader).thenAccept(action));
     }
 
     private StateEditor startEditor(@Nullable ImportPlan plan) {

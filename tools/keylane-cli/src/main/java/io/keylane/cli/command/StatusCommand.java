@@ -1,5 +1,7 @@
 package io.keylane.cli.command;
 
+import org.jspecify.annotations.Nullable;
+import io.keylane.coordinator.admin.ErasureStatus;
 import io.keylane.admin.ClusterClient;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.Incident;
@@ -62,7 +64,8 @@ public final class StatusCommand implements Callable<Integer> {
                         .filter(node -> node.shardCount() > 0)
                         .map(StorageNodeStatus::scrub)
                         .toList()));
-        Failure failure = status.failure();
+        printErasures(status.erasures());
+Failure failure = status.failure();
         if (failure != null) {
             printField("Failure", failure.message());
             printField("  operator", failure.operator());
@@ -132,6 +135,25 @@ public final class StatusCommand implements Callable<Integer> {
         }
     }
 
+    /** Prints the incomplete erasures and the newest. A coordinator of an earlier release sends null. */
+    private static void printErasures(@Nullable List<ErasureStatus> erasures) {
+        for (int index = 0; erasures != null && index < erasures.size(); index++) {
+            ErasureStatus erasure = erasures.get(index);
+            Long purgeMillis = erasure.purgeEpochMillis();
+            Long completionMillis = erasure.completionEpochMillis();
+            String start = "deleted %s at checkpoint %s".formatted(formatTime(erasure.startEpochMillis()), erasure.checkpoint());
+            if (completionMillis == null) {
+                printField("Erasure", start + (purgeMillis == null ? "" : ", storage nodes purged " + formatTime(purgeMillis)) + ", waiting for " + erasure.waitReason());
+            } else if (index == erasures.size() - 1) {
+                printField("Erasure", start + ", last byte gone " + formatTime(completionMillis));
+            }
+        }
+    }
+
+    private static String formatTime(long epochMillis) {
+        return Instant.ofEpochSecond(epochMillis / 1000).toString();
+    }
+
     private static String formatScrub(List<ScrubReport> reports) {
         long passEndMillis =
                 reports.stream().mapToLong(ScrubReport::lastPassEndMillis).min().orElse(0);
@@ -142,7 +164,7 @@ public final class StatusCommand implements Callable<Integer> {
                 .formatted(
                         passEndMillis == 0
                                 ? "no complete pass yet"
-                                : "last complete pass " + Instant.ofEpochSecond(passEndMillis / 1000),
+                                : "last complete pass " + formatTime(passEndMillis),
                         reports.stream()
                                 .mapToLong(ScrubReport::comparedShardCount)
                                 .sum(),

@@ -1,5 +1,12 @@
 package io.keylane.transfer.edit;
 
+import java.util.UUID;
+import io.keylane.protocol.StateSchema;
+import java.security.SecureRandom;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.coordinator.admin.ErasureStatus;
+import io.keylane.transfer.editor.ErasedKeys;
+import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
@@ -34,12 +41,12 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Erases keys from a job's state, and then from the storage nodes' disks. */
+/** Erases keys from a job's state and its savepoints, and has the coordinators purge the storage nodes' files. */
 public final class StateEraser {
     private static final int MAX_REPORTED_KEY_COUNT = 20;
     private static final Duration MIN_EDIT_TIMEOUT = Duration.ofMinutes(2);
 
-    private record JobErasure(int jobId, KeyEraser.Erasure erasure) {}
+    private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
 
     private final ClusterClient client;
     private final String jobName;
@@ -73,53 +80,96 @@ public final class StateEraser {
         }
     }
 
-    /** Erases the keys from the job, its registered savepoints and {@code savepoints}. Fails afterwards if a key had no entry in any of them. */
-    public void eraseKeys(
-            String operator, List<KeyArgument> arguments, List<SavepointAddress> savepoints, Consumer<String> output)
-            throws IOException {
+    /**
+     * Erases the keys from the job, its registered savepoints and {@code savepoints}. Fails afterwards if a key had no entry.
+     *
+     * @param mapNames see {@link ErasureRequest}
+     * @param waitsForLastByte if false, it neither waits for the storage nodes nor rewrites a savepoint
+     */
+    public void eraseKeys(String operator, List<String> mapNames, List<KeyArgument> arguments, List<SavepointAddress> savepoints, boolean waitsForLastByte, Consumer<String> output) throws IOException {
         // A wrong argument must not interrupt the job.
-        StateCatalog catalog = PinnedScan.readCatalog(client);
-        ValueJson<?> keyFormat = StateFormat.selectOperator(StateFormat.listFormats(graph, catalog), operator)
-                .get(0)
-                .key();
-        List<byte[]> keys = serializeKeys(arguments, keyFormat);
-        Set<SavepointAddress> namedSavepoints = new LinkedHashSet<>();
-        for (SavepointAddress savepoint : savepoints) {
-            SavepointStorage storage = savepoint.openStorage(savepointAccess);
-            StateFormat.findKeyFormat(
-                    graph, SavepointManifest.readManifest(storage).catalog(), operator);
-            namedSavepoints.add(storage.getCanonicalAddress());
-        }
+        var request = new ErasureRequest(UUID.randomUUID().toString(), graph, operator, mapNames, format -> serializeKeys(arguments, format));
+        PinnedCheckpoint checkpoint = PinnedScan.describeCheckpoint(client);
+        StateCatalog catalog = checkNames(request, checkpoint.catalog());
+        List<byte[]> keys = request.serializeKeys(catalog);
+        ErasedKeys erasedKeys = request.hashKeys(catalog, new SecureRandom().nextLong());
+        var savepointErasures = new SavepointErasures(client, jobName, request, checkSavepoints(request, savepoints), savepointAccess, isFromOtherPath, purgeTimeout);
         if (hasUnfinishedImport()) {
             throw new StartupException(
                     ("Nothing was erased: an unfinished import or restore of job='%s' may hold the keys too."
                                     + " Finish it, or run 'keylane state discard-import'")
                             .formatted(jobName));
         }
-        JobErasure result = eraseFromJob(operator, keys);
-        KeyEraser.Erasure erasure = result.erasure;
-        output.accept("Erased %d entries at checkpoint %s.".formatted(erasure.entryCount(), erasure.checkpoint()));
-        HolderPurge purge = new HolderPurge(client, jobName, result.jobId, erasure, purgeTimeout, progress);
-        List<String> removedNodeNames = purge.purgeHolders();
+        var jobEraser = new JobEraser(client, jobName, checkpoint.jobId(), erasedKeys, keys, purgeTimeout);
+        JobEraser.Result result = jobEraser.eraseKeys(checkpoint, output);
+        client.addErasure(request.erasureId(), jobName, checkpoint.jobId(), result.lastCommit(), erasedKeys.listShards(keys, checkpoint.placement().getShardCount()));
         List<String> failures = new ArrayList<>();
-        Set<Integer> matchedIndexes = eraseFromSavepoints(operator, arguments, namedSavepoints, output, failures);
+        Set<Integer> matchedIndexes = new HashSet<>(result.matchedIndexes());
+        matchedIndexes.addAll(savepointErasures.eraseKeys(true, output, failures));
+        List<String> removedNodeNames = List.of();
+        if (waitsForLastByte) {
+            removedNodeNames = waitForPurge(request.erasureId(), jobEraser);
+            failures.clear();
+            matchedIndexes.addAll(savepointErasures.eraseKeys(false, output, failures));
+        }
         // In this order: an import that has ended since the first check has replaced the job.
         if (hasUnfinishedImport()) {
             failures.add(
                     "an import or restore that began during the erasure. Finish or discard it, and repeat the command");
         }
-        failures.addAll(describeUnreachedData(purge.readScope(), removedNodeNames));
+        ErasureScope scope = client.describeErasureScope(jobName);
+jobEraser.requireSameJob(scope.jobId());
+failures.addAll(describeUnreachedData(scope, removedNodeNames));
         if (!failures.isEmpty()) {
             throw new StartupException("The keys are erased from the job, but may remain in "
                     + String.join(".%nThey may also remain in ".formatted(), failures));
         }
-        requireNoMismatch(
-                operator,
-                IntStream.range(0, keys.size())
-                        .filter(index -> erasure.unmatchedKeys().contains(ByteBuffer.wrap(keys.get(index)))
-                                && !matchedIndexes.contains(index))
-                        .mapToObj(arguments::get)
-                        .toList());
+        Set<ByteBuffer> matchedKeys = matchedIndexes.stream().map(index -> ByteBuffer.wrap(keys.get(index))).collect(Collectors.toSet());
+        requireNoMismatch(operator, IntStream.range(0, keys.size()).filter(index -> !matchedKeys.contains(ByteBuffer.wrap(keys.get(index)))).mapToObj(arguments::get).toList(), waitsForLastByte);
+    }
+
+    /** Returns {@code stored} with the states that the job adds. */
+    private StateCatalog checkNames(ErasureRequest request, StateCatalog stored) {
+        StateFormat.selectOperator(StateFormat.listFormats(graph, stored), request.operator());
+        StateCatalog catalog = stored.withSchemas(StateSchema.describeGraph(graph));
+        List<String> knownNames = ErasureRequest.listMapNames(catalog);
+        for (String name : request.mapNames()) {
+            if (!knownNames.contains(name)) {
+                throw new StartupException("The job has no map state '%s'; it has %s".formatted(name, knownNames));
+            }
+        }
+        return catalog;
+    }
+
+    /** Returns the canonical addresses. */
+    private Set<SavepointAddress> checkSavepoints(ErasureRequest request, List<SavepointAddress> savepoints) throws IOException {
+        Set<SavepointAddress> addresses = new LinkedHashSet<>();
+        for (SavepointAddress savepoint : savepoints) {
+            SavepointStorage storage = savepoint.openStorage(savepointAccess);
+            request.hashKeys(SavepointManifest.readManifest(storage).catalog(), 0);
+            addresses.add(storage.getCanonicalAddress());
+        }
+        return addresses;
+    }
+
+    /** Returns the names of the removed nodes, which the purge has not reached. */
+    private List<String> waitForPurge(String erasureId, JobEraser jobEraser) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            jobEraser.requireSameJob(client.describeErasureScope(jobName).jobId());
+            ErasureStatus status = client.getStatus().erasures().stream()
+                    .filter(erasure -> erasure.erasureId().equals(erasureId))
+                    .findFirst()
+                    .orElseThrow(() -> new StartupException("The coordinators no longer know the erasure, so files may still hold the keys: repeat the command"));
+            if (status.purgeEpochMillis() != null) {
+                return status.unreachedNodes();
+            } else if (System.nanoTime() - startNanos >= purgeTimeout.toNanos()) {
+                throw new StartupException(("Waited %d s for %s. Their disks may still hold the keys. The purge continues, and 'keylane status' shows it."
+                                + " Repeat the command to rewrite the savepoints").formatted(purgeTimeout.toSeconds(), status.waitReason()));
+            }
+            progress.recordWait(status.waitReason());
+            Polling.sleepFor(STATUS_INTERVAL);
+        }
     }
 
     private static List<byte[]> serializeKeys(List<KeyArgument> arguments, ValueJson<?> keyFormat) {
@@ -161,75 +211,7 @@ public final class StateEraser {
         return failures;
     }
 
-    /** Returns the indexes of the keys that had an entry, and adds what it could not reach to {@code failures}. */
-    private Set<Integer> eraseFromSavepoints(
-            String operator,
-            List<KeyArgument> arguments,
-            Set<SavepointAddress> namedSavepoints,
-            Consumer<String> output,
-            List<String> failures)
-            throws IOException {
-        Set<SavepointAddress> addresses = new LinkedHashSet<>(namedSavepoints);
-        Set<String> unreachedSavepoints = new LinkedHashSet<>();
-        Set<SavepointAddress> sharedSavepoints = new LinkedHashSet<>();
-        for (SavepointLocation location : client.listSavepoints(jobName)) {
-            if (location.equals(SavepointLocation.UNLISTED)) {
-                failures.add(
-                        "savepoints that the list lacks, since the coordinators have lost their log. Name them with"
-                                + " --savepoint from now on, and confirm that with 'keylane savepoint forget --unlisted'");
-                continue;
-            }
-            String failure;
-            try {
-                RegisteredSavepoints.waitUntilWritten(location, savepointAccess, purgeTimeout);
-                failure = RegisteredSavepoints.findAccessFailure(location, savepointAccess);
-            } catch (IOException | StartupException exception) {
-                failure = ObjectStoreException.describeFailure(exception);
-            }
-            if (failure == null && isFromOtherPath.test(location)) {
-                sharedSavepoints.add(new SavepointAddress(location.path()));
-            } else if (failure == null) {
-                addresses.add(new SavepointAddress(location.path()));
-                if (!RegisteredSavepoints.isRegisteredStorage(location, savepointAccess)) {
-                    failures.add(
-                            ("the savepoint %s on %s, since this machine's directory at that path may be a copy. Repeat the command there."
-                                            + " If both machines share the directory, run 'keylane savepoint forget', and name it with --savepoint from now on")
-                                    .formatted(location.path(), location.host()));
-                }
-            } else {
-                unreachedSavepoints.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
-            }
-        }
-        sharedSavepoints.removeAll(addresses);
-        sharedSavepoints.forEach(savepoint -> failures.add(
-                ("the savepoint %s, which is unchanged, since it precedes a copy or move of this cluster's directory,"
-                                + " and may also belong to the original."
-                                + " Name it with --savepoint to rewrite it, or run 'keylane savepoint forget' on this cluster")
-                        .formatted(savepoint)));
-        Set<Integer> allMatchedIndexes = new HashSet<>();
-        for (SavepointAddress address : addresses) {
-            try {
-                Set<Integer> matchedIndexes = SavepointEraser.eraseKeys(
-                        address.openStorage(savepointAccess),
-                        graph,
-                        operator,
-                        format -> serializeKeys(arguments, format),
-                        purgeTimeout);
-                allMatchedIndexes.addAll(matchedIndexes);
-                output.accept("Erased %d keys from %s.".formatted(matchedIndexes.size(), address));
-            } catch (IOException | StartupException exception) {
-                unreachedSavepoints.add("%s (%s)".formatted(address, ObjectStoreException.describeFailure(exception)));
-            }
-        }
-        if (!unreachedSavepoints.isEmpty()) {
-            failures.add(("these savepoints: %s.%nRepeat the command on a machine that can write them."
-                            + " For one that no longer exists, run 'keylane savepoint forget'")
-                    .formatted(String.join("; ", unreachedSavepoints)));
-        }
-        return allMatchedIndexes;
-    }
-
-    private static void requireNoMismatch(String operator, List<KeyArgument> unmatched) {
+    private static void requireNoMismatch(String operator, List<KeyArgument> unmatched, boolean isComplete) {
         if (!unmatched.isEmpty()) {
             String locations = unmatched.stream()
                     .limit(MAX_REPORTED_KEY_COUNT)
@@ -238,27 +220,9 @@ public final class StateEraser {
                             Collectors.joining(", ", "", unmatched.size() > MAX_REPORTED_KEY_COUNT ? " and more" : ""));
             throw new StartupException(
                     ("%d of the keys matched nothing in operator='%s': %s. They are misspelled, or were erased before."
-                                    + " The erasure of all other keys is complete, and no file holds an earlier entry of these")
+                                    + (isComplete ? " The erasure of all other keys is complete, and no file holds an earlier entry of these" : " All other keys are deleted, and the purge covers these too"))
                             .formatted(unmatched.size(), operator, locations));
         }
     }
 
-    /** The edit reads all timers of the keys' shards, so it may take as long as the purge. */
-    private JobErasure eraseFromJob(String operator, List<byte[]> keys) throws IOException {
-        PinnedScan.awaitAlignedCheckpoint(client);
-        return ToolSession.runEdit(
-                client,
-                jobName,
-                purgeTimeout,
-                progress,
-                (session, editor, grant) -> new JobErasure(
-                        grant.jobId(),
-                        session.awaitStep(
-                                session.submitStep(() -> KeyEraser.eraseKeys(editor, grant, operator, keys)
-                                        .thenCompose(result ->
-                                                editor.finishEdit(new long[0]).thenApply(checkpoint -> result))),
-                                Collections.max(List.of(MIN_EDIT_TIMEOUT, purgeTimeout)),
-                                editor::getWaitReason,
-                                progress)));
-    }
 }

@@ -1,5 +1,6 @@
 package io.keylane.transfer.editor;
 
+import java.util.Arrays;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.EntryCursor;
@@ -31,6 +32,12 @@ public record ShardRange(int shard, byte[] fromKey, byte[] toKey) {
         ByteWriter writer = new ByteWriter();
         StorageKeys.writeStatePrefix(writer, stateId, key);
         return ofPrefix(shard, writer.toByteArray());
+    }
+
+    /** Returns the range of one state's entries of all keys. */
+    static ShardRange ofAllKeys(int shard, int stateId) {
+        byte[] prefixOfEmptyKey = ofState(shard, stateId, EMPTY).fromKey();
+        return ofPrefix(shard, Arrays.copyOf(prefixOfEmptyKey, prefixOfEmptyKey.length - 1));
     }
 
     /** Returns the part of this range above the last entry of the non-empty {@code page}. */

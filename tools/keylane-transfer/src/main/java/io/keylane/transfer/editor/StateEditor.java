@@ -1,5 +1,6 @@
 package io.keylane.transfer.editor;
 
+import io.keylane.protocol.StateCatalog;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
@@ -63,7 +64,8 @@ public final class StateEditor implements MessageHandler {
     private static final class Session {
         final EditGrant grant;
         final PageReader reader;
-        final EpochStager stager;
+        final ClientContext context;
+EpochStager stager;
         Placement placement;
         CheckpointId completed;
         long lastEpoch;
@@ -71,12 +73,16 @@ public final class StateEditor implements MessageHandler {
         Session(EditGrant grant, ClientContext context) {
             this.grant = grant;
             reader = new PageReader(context, grant.placement());
-            int[] shards = IntStream.range(0, grant.placement().getShardCount()).toArray();
-            stager = new EpochStager(
-                    context, shards, grant.completed(), grant.placement(), new CompositeMeterRegistry());
+            this.context = context;
             placement = grant.placement();
             completed = grant.completed();
             lastEpoch = completed.epoch();
+            stager = createStager();
+        }
+
+        EpochStager createStager() {
+            int[] shards = IntStream.range(0, placement.getShardCount()).toArray();
+            return new EpochStager(context, shards, completed, placement, new CompositeMeterRegistry());
         }
 
         void close() {
@@ -119,6 +125,12 @@ public final class StateEditor implements MessageHandler {
                 range.toKey(),
                 maxEntryCount,
                 callback);
+    }
+
+    /** Reads the state at the last commit, or a later one. */
+    public ErasureSearch.Source createSearchSource(StateCatalog catalog) {
+        Session current = getSession();
+        return new ErasureSearch.Source(current.reader, current.completed, catalog, current.placement);
     }
 
     /** Like {@link #scanEntries}, but only the shard's replica with {@code replicaIndex} answers. */
@@ -173,7 +185,7 @@ public final class StateEditor implements MessageHandler {
 
     /**
      * Commits {@code epoch} as the first checkpoint of an import, although no replica has it. The caller then provides
-     * the shards as snapshots, and writes no further epoch.
+     * the shards as snapshots, before it writes a further epoch.
      */
     public CompletableFuture<CheckpointId> commitWithoutSegments(long epoch, String progress) {
         if (finished.isDone()) {
@@ -214,6 +226,11 @@ public final class StateEditor implements MessageHandler {
         return finished.isDone()
                 ? finished.thenApply(checkpoint -> getPlacement())
                 : CompletableFuture.completedFuture(getPlacement());
+    }
+
+    /** Returns the progress of the last epoch that has a quorum. */
+    public String getProgress() {
+        return staged == null ? getSession().grant.progress() : staged.progress();
     }
 
     public Placement getPlacement() {
@@ -294,7 +311,14 @@ public final class StateEditor implements MessageHandler {
         }
         if (grant.completed().isAfter(current.completed)) {
             current.completed = grant.completed();
-            current.stager.completeCheckpoint(grant.completed().epoch());
+            if (current.completed.epoch() > current.lastEpoch) {
+                // The commit has no segments.
+                current.stager.close();
+                current.stager = current.createStager();
+                current.lastEpoch = current.completed.epoch();
+            } else {
+                current.stager.completeCheckpoint(grant.completed().epoch());
+            }
             while (!commitsByEpoch.isEmpty()
                     && commitsByEpoch.firstKey() <= grant.completed().epoch()) {
                 commitsByEpoch.pollFirstEntry().getValue().complete(grant.completed());

@@ -1,5 +1,6 @@
 package io.keylane.transfer.load;
 
+import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
@@ -133,7 +134,7 @@ public final class StateImporter {
                     session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);
             EditGrant grant = awaitStep(session, editor, session.submitStep(editor::startEdit));
             int keyGroupCount = grant.placement().getShardCount();
-            if (mayHaveOtherKeyGroupCount(plan, grant) || !source.seekProgress(grant.progress(), keyGroupCount)) {
+            if (mayHaveOtherKeyGroupCount(plan, grant) || !source.seekProgress(ImportEraser.getLoadProgress(grant.progress()), keyGroupCount)) {
                 guard.checkOutput(plan.instanceId(), false);
                 System.err.println("Discarding an unfinished import of other input.");
                 discardedJobId = grant.jobId();
@@ -145,8 +146,7 @@ public final class StateImporter {
                 System.err.println("Continuing an unfinished import.");
             }
             guard.checkOutput(grant.instanceId(), false);
-            source.loadState(
-                    new ImportSession(client.getAccess(), session, editor, grant, progress, () -> hasCommitted = true));
+            loadState(new ImportSession(client.getAccess(), session, editor, grant, progress, () -> hasCommitted = true));
             stopReplacedJob();
             CheckpointId replacedCheckpoint = client.describeOutput().checkpoint();
             guard.checkOutput(grant.instanceId(), true);
@@ -159,6 +159,19 @@ public final class StateImporter {
                 return false;
             }
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    private void loadState(ImportSession session) throws IOException {
+        if (!ImportEraser.isLoadComplete(session.grant().progress())) {
+            source.loadState(session);
+        }
+        CheckpointId lastDeletion = null;
+        for (ErasedKeys keys : source.listErasedKeys()) {
+            lastDeletion = ImportEraser.eraseKeys(session, source.getCatalog(), keys);
+        }
+        if (lastDeletion != null) {
+            client.addErasure(UUID.randomUUID().toString(), jobName, session.grant().jobId(), lastDeletion, new int[0]);
         }
     }
 

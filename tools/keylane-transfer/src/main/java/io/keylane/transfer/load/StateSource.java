@@ -1,5 +1,6 @@
 package io.keylane.transfer.load;
 
+import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
@@ -32,6 +33,11 @@ public interface StateSource extends Closeable {
      * false if that load had other input.
      */
     boolean seekProgress(String progress, int keyGroupCount) throws IOException;
+
+    /** Returns the keys that the importer must delete from the loaded state. */
+    default List<ErasedKeys> listErasedKeys() {
+        return List.of();
+    }
 
     /** Loads the remaining state, and returns when a quorum has all of it. */
     void loadState(ImportSession session) throws IOException;

@@ -1,5 +1,6 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
@@ -24,6 +25,7 @@ final class RunSavepoint implements Savepoint {
     private final SavepointManifest manifest;
     private final SavepointRuns runs;
     private final String restoreProgress;
+private final List<ErasedKeys> erasedKeys;
     private final @Nullable Path workDirectory;
     private final SavepointLock lock;
 
@@ -34,7 +36,8 @@ final class RunSavepoint implements Savepoint {
         this.source = source;
         this.manifest = manifest;
         runs = source.runs();
-        restoreProgress = "runs " + manifest.computeChecksum();
+        erasedKeys = PendingErasures.readErasures(source.storage(), manifest).keys();
+restoreProgress = "runs " + manifest.computeChecksum();
         source.storage().checkRunSizes(runs);
     }
 
@@ -68,6 +71,11 @@ final class RunSavepoint implements Savepoint {
             reader.readPages((page, partIndex) ->
                     progressListener.accept(reader.getOffset() - offset.getAndSet(reader.getOffset())));
         }
+    }
+
+    @Override
+    public List<ErasedKeys> listErasedKeys() {
+        return erasedKeys;
     }
 
     @Override

@@ -1,5 +1,9 @@
 package io.keylane.transfer.savepoint;
 
+import java.util.function.Predicate;
+import io.keylane.transfer.editor.KeyMatcher;
+import io.keylane.transfer.editor.ErasedKeys;
+import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -39,45 +43,41 @@ public final class SavepointEraser {
     private final SavepointUpdate update;
     private final SavepointManifest manifest;
 
-    private SavepointEraser(SavepointStorage storage, SavepointUpdate update) throws IOException {
+    private final ErasedKeys requestedKeys;
+    private final PendingErasures erasures;
+
+    /** The indexes of the request's keys that had an entry, and the erasures of which the savepoint has no byte any more. */
+    public record Rewrite(Set<Integer> matchedIndexes, List<String> erasureIds) {}
+
+    private SavepointEraser(SavepointStorage storage, SavepointUpdate update, ErasureRequest request) throws IOException {
         this.storage = storage;
         this.update = update;
         manifest = SavepointManifest.readManifest(storage);
+        PendingErasures earlier = PendingErasures.readErasures(storage, manifest);
+        requestedKeys = request.hashKeys(manifest.catalog(), earlier.selectHashSeed());
+        int[] shards = requestedKeys.listShards(request.serializeKeys(manifest.catalog()), manifest.shardFileBytes().length);
+        erasures = earlier.addErasure(request.erasureId(), requestedKeys, shards);
     }
 
     /**
-     * Returns the indexes of the keys that had an entry. It waits up to {@code lockTimeout} for other commands.
+     * Rewrites the savepoint without the keys of {@code request} and of its {@link PendingErasures}. It waits up to
+     * {@code lockTimeout} for other commands.
      *
-     * @param keySerializer gives the keys' bytes in the savepoint's format, which may be an earlier release's
+     * @param isDeferred whether to add {@code request} to those erasures instead. Format version 1 is always rewritten.
      */
-    public static Set<Integer> eraseKeys(
-            SavepointStorage storage,
-            JobGraph graph,
-            String operator,
-            Function<ValueJson<?>, List<byte[]>> keySerializer,
-            Duration lockTimeout)
-            throws IOException {
+    public static Rewrite eraseKeys(SavepointStorage storage, ErasureRequest request, boolean isDeferred, Duration lockTimeout) throws IOException {
         while (true) {
             try (SavepointUpdate update = storage.beginUpdate(lockTimeout)) {
-                return new SavepointEraser(storage, update).rewriteSavepoint(graph, operator, keySerializer);
+                SavepointEraser eraser = new SavepointEraser(storage, update, request);
+                if (isDeferred && eraser.manifest.runs() != null) {
+                    update.commitManifest(eraser.erasures.storeErasures(storage, eraser.manifest));
+                    return new Rewrite(Set.of(), List.of());
+                }
+                return new Rewrite(eraser.rewriteShards(), Stream.concat(eraser.erasures.erasureIds().stream(), Stream.of(request.erasureId())).distinct().toList());
             } catch (SavepointUpdate.ConflictException conflict) {
                 System.err.println(conflict.getMessage() + ". Erasing from its result.");
             }
         }
-    }
-
-    private Set<Integer> rewriteSavepoint(
-            JobGraph graph, String operator, Function<ValueJson<?>, List<byte[]>> keySerializer) throws IOException {
-        ValueJson<?> keyFormat = StateFormat.findKeyFormat(graph, manifest.catalog(), operator);
-        if (keyFormat == null) {
-            return Set.of();
-        }
-        List<byte[]> keys = keySerializer.apply(keyFormat);
-        Set<ByteBuffer> matchedKeys = rewriteShards(operator, keys);
-        return IntStream.range(0, keys.size())
-                .filter(index -> matchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
-                .boxed()
-                .collect(Collectors.toSet());
     }
 
     /** Returns a lock under which no erasure is pending. */
@@ -119,59 +119,59 @@ public final class SavepointEraser {
         }
     }
 
-    private Set<ByteBuffer> rewriteShards(String operator, List<byte[]> keys) throws IOException {
+    private Set<Integer> rewriteShards() throws IOException {
         long[] fileBytes = manifest.shardFileBytes();
-        Map<Integer, Set<ByteBuffer>> keysByShard = keys.stream()
-                .collect(Collectors.groupingBy(
-                        key -> KeyGroups.getKeyGroup(key, fileBytes.length),
-                        Collectors.mapping(ByteBuffer::wrap, Collectors.toSet())));
-        Set<ByteBuffer> matchedKeys = new HashSet<>();
+        Set<Integer> matchedIndexes = new HashSet<>();
+        KeyMatcher requestMatcher = createMatcher(requestedKeys);
+        List<KeyMatcher> matchers = erasures.keys().stream().map(this::createMatcher).toList();
+        Predicate<byte[]> isErased = storageKey -> {
+            boolean isMatch = matchers.stream().anyMatch(matcher -> matcher.findKeyIndexes(storageKey).length > 0);
+            if (isMatch) {
+                Arrays.stream(requestMatcher.findKeyIndexes(storageKey)).forEach(matchedIndexes::add);
+            }
+            return isMatch;
+        };
         SavepointRuns runs = manifest.runs();
         if (runs != null) {
-            for (var shard : keysByShard.entrySet()) {
+            for (int shard : erasures.shards()) {
                 runs = RunFilter.filterShard(
                         new RunSource(storage, runs),
                         update,
-                        shard.getKey(),
-                        page -> removeEntries(page, operator, shard.getValue(), matchedKeys));
+                        shard,
+                        page -> removeEntries(page, isErased));
             }
-            update.commitManifest(manifest.withRuns(runs));
-            return matchedKeys;
+            update.commitManifest(manifest.withRuns(runs, null));
+            return matchedIndexes;
         }
         Path directory = storage.requireDirectory("A savepoint with format_version=1");
         Path pending = update.createTemporaryDirectory(DataKey.NONE);
-        for (var shard : keysByShard.entrySet()) {
-            try (ShardFile input = ShardFile.openFile(directory, shard.getKey(), manifest);
+        for (int shard : erasures.shards()) {
+            try (ShardFile input = ShardFile.openFile(directory, shard, manifest);
                     ShardFile output = input.createReplacement(pending)) {
-                while (input.getOffset() < fileBytes[shard.getKey()]) {
-                    output.appendBlock(removeEntries(input.readBlock(), operator, shard.getValue(), matchedKeys));
+                while (input.getOffset() < fileBytes[shard]) {
+                    output.appendBlock(removeEntries(input.readBlock(), isErased));
                 }
-                fileBytes[shard.getKey()] = output.getOffset();
+                fileBytes[shard] = output.getOffset();
             }
-            PrivateFiles.forcePath(ShardFile.getPath(pending, shard.getKey()));
+            PrivateFiles.forcePath(ShardFile.getPath(pending, shard));
         }
         manifest.writeManifest(pending);
         movePendingFiles(directory);
-        return matchedKeys;
+        return matchedIndexes;
     }
 
-    private byte[] removeEntries(byte[] block, String operator, Set<ByteBuffer> keys, Set<ByteBuffer> matchedKeys) {
+    private KeyMatcher createMatcher(ErasedKeys keys) {
+        return new KeyMatcher(keys, manifest.catalog(), 0, keys.countKeys());
+    }
+
+    private static byte[] removeEntries(byte[] block, Predicate<byte[]> isErased) {
         ByteWriter kept = new ByteWriter(block.length);
         EntryCursor cursor = new EntryCursor();
         for (ByteReader reader = new ByteReader(block); reader.getRemainingBytes() > 0; ) {
             int start = reader.getPosition();
             cursor.readEntry(reader);
             byte[] storageKey = Arrays.copyOfRange(block, cursor.getKeyOffset(), cursor.getCellOffset());
-            StorageKeys.DecodedKey key = StorageKeys.isInternal(storageKey) ? null : StorageKeys.decodeKey(storageKey);
-            if (key != null
-                    && keys.contains(ByteBuffer.wrap(key.key()))
-                    && manifest.catalog()
-                            .schemas()
-                            .get(key.stateId())
-                            .operator()
-                            .equals(operator)) {
-                matchedKeys.add(ByteBuffer.wrap(key.key()));
-            } else {
+            if (!isErased.test(storageKey)) {
                 kept.writeBytes(block, start, reader.getPosition() - start);
             }
         }

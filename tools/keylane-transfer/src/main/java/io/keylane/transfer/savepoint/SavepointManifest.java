@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param runs null in format version 1, which has one {@link ShardFile} per shard
  * @param eventTime null in a savepoint of the first release
  * @param formerPartitionCounts null or empty unless a source has added partitions that its readers may not have passed
+ * @param pendingErasures the {@link PendingErasures}, or null if there is none
  */
 public record SavepointManifest(
         String job,
@@ -40,7 +41,7 @@ public record SavepointManifest(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointRuns runs,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-        Map<String, List<Integer>> formerPartitionCounts) {
+        Map<String, List<Integer>> formerPartitionCounts, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pendingErasures) {
     static final String FILE_NAME = "manifest.json";
 
     private static final int FORMAT_VERSION = 4;
@@ -78,7 +79,7 @@ public record SavepointManifest(
         return AdminJson.MAPPER.treeToValue(envelope.savepoint, SavepointManifest.class);
     }
 
-    SavepointManifest withRuns(SavepointRuns newRuns) {
+    SavepointManifest withRuns(SavepointRuns newRuns, @Nullable String newPendingErasures) {
         return new SavepointManifest(
                 job,
                 jobInstanceId,
@@ -91,7 +92,7 @@ public record SavepointManifest(
                 newRuns.sumShardBytes(),
                 eventTime,
                 newRuns,
-                formerPartitionCounts);
+                formerPartitionCounts, newPendingErasures);
     }
 
     void writeManifest(Path directory) throws IOException {

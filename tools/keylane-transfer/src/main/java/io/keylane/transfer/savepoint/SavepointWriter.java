@@ -96,7 +96,7 @@ public final class SavepointWriter {
                 runs.sumShardBytes(),
                 pin.eventTime(),
                 runs,
-                pin.formerPartitionCounts());
+                pin.formerPartitionCounts(), null);
     }
 
     private DownloadedShards copyShards(TransferPlan plan, RunTransfer transfer) throws IOException {

@@ -1,5 +1,6 @@
 package io.keylane.transfer.session;
 
+import io.keylane.transfer.editor.ErasureSearch;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
@@ -23,6 +24,7 @@ public final class ToolSession implements AutoCloseable {
     private static final long POLL_MILLIS = 200;
 
     private static final int MAX_ATTEMPT_COUNT = 3;
+private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
 
     /** The job completes no checkpoint while the command waits for its attempt. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
@@ -83,6 +85,30 @@ public final class ToolSession implements AutoCloseable {
         return awaitGrant(step, timeout, timeout, waitReason, progress);
     }
 
+    /** Returns the result of a step that runs a round of {@code search}, however long that takes while it gets pages. */
+    public <T> T awaitSearch(CompletableFuture<T> step, ErasureSearch search, ProgressReporter progress) throws IOException {
+        long pageCount = -1;
+        long pageNanos = 0;
+        while (isRunningAfterPoll(step)) {
+            if (pageCount != search.getPageCount()) {
+                pageCount = search.getPageCount();
+                pageNanos = System.nanoTime();
+            } else if (System.nanoTime() - pageNanos >= PAGE_TIMEOUT.toNanos()) {
+                throw new ClusterUnavailableException("Waited %d s for the storage nodes".formatted(PAGE_TIMEOUT.toSeconds()));
+            }
+            progress.recordFraction(search.getFinishedFraction());
+        }
+        return Futures.getResult(step);
+    }
+
+    private boolean isRunningAfterPoll(CompletableFuture<?> step) throws IOException {
+        boolean isRunning = step.handle((result, failure) -> false).completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS).join();
+        if (isRunning && loopFailure.isDone()) {
+            Futures.getResult(loopFailure);
+        }
+        return isRunning;
+    }
+
     /** Like {@link #awaitStep}, but {@code queueTimeout} applies while another editor has the job or its output is unpublished, and {@code timeout} starts after that. */
     <T> T awaitGrant(
             CompletableFuture<T> step,
@@ -93,18 +119,14 @@ public final class ToolSession implements AutoCloseable {
             throws IOException {
         long startNanos = System.nanoTime();
         long queueEndNanos = startNanos;
-        while (step.handle((result, failure) -> false)
-                .completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS)
-                .join()) {
+        while (isRunningAfterPoll(step)) {
             String reason = waitReason.get();
             long nowNanos = System.nanoTime();
             boolean isQueued =
                     reason.equals(EditReasons.OTHER_EDITOR) || reason.contains(EditReasons.UNPUBLISHED_OUTPUT);
             queueEndNanos = isQueued ? nowNanos : queueEndNanos;
             Duration limit = isQueued ? queueTimeout : timeout;
-            if (loopFailure.isDone()) {
-                Futures.getResult(loopFailure);
-            } else if (nowNanos - (isQueued ? startNanos : queueEndNanos) >= limit.toNanos()) {
+            if (nowNanos - (isQueued ? startNanos : queueEndNanos) >= limit.toNanos()) {
                 throw new ClusterUnavailableException("Waited %d s for %s".formatted(limit.toSeconds(), reason));
             }
             progress.recordWait(reason);

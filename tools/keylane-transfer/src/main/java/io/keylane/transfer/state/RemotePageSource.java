@@ -1,5 +1,6 @@
 package io.keylane.transfer.state;
 
+import io.keylane.transfer.editor.ToolReaders;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.node.ClientEnvironment;
 import io.keylane.protocol.PinnedCheckpoint;
@@ -12,7 +13,7 @@ import io.keylane.transfer.editor.ShardRange;
 
 /** Reads pages of a pinned checkpoint from the storage nodes. The reader runs on the environment's main loop. */
 final class RemotePageSource implements CheckpointScanner.PageSource, AutoCloseable {
-    private static final int TOOL_CLIENT_INDEX = -2;
+    
     private static final int MAX_PAGE_ENTRY_COUNT = 4096;
 
     private final PinnedCheckpoint checkpoint;
@@ -22,18 +23,7 @@ final class RemotePageSource implements CheckpointScanner.PageSource, AutoClosea
     RemotePageSource(ClusterAccess access, PinnedCheckpoint checkpoint) {
         this.checkpoint = checkpoint;
         environment = ClientEnvironment.open(access.securityDirectory(), access.isTlsEnabled());
-        checkpoint.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
-        var client = new StorageMessage.Client(
-                checkpoint.jobId(), checkpoint.checkpoint().attempt(), TOOL_CLIENT_INDEX);
-        reader = new PageReader(
-                new ClientContext(
-                        environment.getMainLoop(), environment.getTransport(), client, ClientSettings.DEFAULT),
-                checkpoint.placement());
-        environment.getTransport().setHandler((senderName, message) -> {
-            if (message instanceof StorageMessage response) {
-                reader.handleResponse(response);
-            }
-        });
+        reader = ToolReaders.openReader(environment, checkpoint, ClientSettings.DEFAULT);
     }
 
     @Override

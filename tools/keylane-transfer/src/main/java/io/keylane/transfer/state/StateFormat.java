@@ -1,5 +1,7 @@
 package io.keylane.transfer.state;
 
+import io.keylane.api.serialization.KeyFormats;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.FormatEvolution;
@@ -61,6 +63,27 @@ public record StateFormat(
                 .mapToObj(stateId -> createFormat(graph, catalog, stateId).key())
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Like {@link #findKeyFormat}, for the map keys of the state with {@code stateId}. */
+    public static ValueJson<?> getMapKeyFormat(JobGraph graph, StateCatalog stored, int stateId) {
+        StateSchema schema = stored.schemas().get(stateId);
+        for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
+            for (State<?> state : process.states()) {
+                if (process.name().equals(schema.operator()) && state.getName().equals(schema.state()) && state instanceof MapState<?, ?> map) {
+                    Serializer<?> serializer = stored.bindMapKeySerializer(stateId, map);
+                    if (!KeyFormats.areEquivalent(schema.mapKeyFormat(), serializer.getKeyFormat())) {
+                        throw new StartupException("The job cannot read the stored map keys of '%s/%s'".formatted(schema.operator(), schema.state()));
+                    }
+                    return new ValueJson<>(serializer);
+                }
+            }
+        }
+        return selectUndeclaredKeyFormat(schema.mapKeyFormat());
+    }
+
+    private static ValueJson<?> selectUndeclaredKeyFormat(String storedFormat) {
+        return storedFormat.equals(Serializers.STRING.getFormat()) ? new ValueJson<>(Serializers.STRING) : BYTES;
     }
 
     /** Returns the format of one state, whatever the job does with the others. Refuses a job that cannot show all its fields. */
@@ -186,7 +209,7 @@ public record StateFormat(
             }
         }
         ValueJson<?> key =
-                schema.keyFormat().equals(Serializers.STRING.getFormat()) ? new ValueJson<>(Serializers.STRING) : BYTES;
+                selectUndeclaredKeyFormat(schema.keyFormat());
         return new StateFormat(stateId, schema, false, null, key, BYTES, BYTES);
     }
 }

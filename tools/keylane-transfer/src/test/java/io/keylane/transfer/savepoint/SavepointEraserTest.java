@@ -1,5 +1,6 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.transfer.state.ErasureRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -122,7 +123,7 @@ class SavepointEraserTest {
                         runs.sumShardBytes(),
                         null,
                         runs,
-                        null)
+                        null, null)
                 .writeManifest(directory);
     }
 
@@ -153,12 +154,33 @@ class SavepointEraserTest {
     }
 
     private Set<Integer> eraseKeys(List<String> keys, Duration lockTimeout) throws IOException {
-        return SavepointEraser.eraseKeys(
-                openStorage(),
-                graph,
+        return eraseKeys(
                 "counts",
                 format -> keys.stream().map(format::serializeArgument).toList(),
                 lockTimeout);
+    }
+
+    private Set<Integer> eraseKeys(String operator, Function<ValueJson<?>, List<byte[]>> keySerializer, Duration lockTimeout) throws IOException {
+        var request = new ErasureRequest("immediate", graph, operator, List.of(), keySerializer);
+        return SavepointEraser.eraseKeys(openStorage(), request, false, lockTimeout).matchedIndexes();
+    }
+
+    @Test
+    void keepsDeferredErasuresForRestoresUntilNextRewrite() throws IOException {
+        SavepointRuns earlierRuns = SavepointManifest.readManifest(openStorage()).runs();
+        for (String key : List.of("a", "b")) {
+            var request = new ErasureRequest("deferred-" + key, graph, "counts", List.of(), format -> List.of(format.serializeArgument(key)));
+            SavepointEraser.eraseKeys(openStorage(), request, true, LOCK_TIMEOUT);
+        }
+        try (Savepoint savepoint = Savepoint.open(openStorage())) {
+            assertThat(savepoint.getManifest().runs()).isEqualTo(earlierRuns);
+            assertThat(savepoint.listErasedKeys()).singleElement().matches(keys -> keys.countKeys() == 2);
+        }
+
+        assertThat(eraseKeys(List.of("c"), LOCK_TIMEOUT)).containsExactly(0);
+
+        assertThat(SavepointManifest.readManifest(openStorage()).pendingErasures()).isNull();
+        assertThat(eraseKeys(KEYS, LOCK_TIMEOUT)).containsExactly(KEYS.indexOf("kept"));
     }
 
     @Test
@@ -199,13 +221,13 @@ class SavepointEraserTest {
         writeManifest(earlierRuns);
         Function<ValueJson<?>, List<byte[]>> keySerializer = format -> List.of(format.serializeArgument("a"));
 
-        assertThat(SavepointEraser.eraseKeys(openStorage(), graph, "counts", keySerializer, LOCK_TIMEOUT))
+        assertThat(eraseKeys( "counts", keySerializer, LOCK_TIMEOUT))
                 .isEmpty();
-        assertThat(SavepointEraser.eraseKeys(openStorage(), graph, "removed", keySerializer, LOCK_TIMEOUT))
+        assertThat(eraseKeys( "removed", keySerializer, LOCK_TIMEOUT))
                 .containsExactly(0);
 
         assertThat(earlierRuns.listFiles(directory).keySet()).noneMatch(Files::exists);
-        assertThat(SavepointEraser.eraseKeys(openStorage(), graph, "removed", keySerializer, LOCK_TIMEOUT))
+        assertThat(eraseKeys( "removed", keySerializer, LOCK_TIMEOUT))
                 .isEmpty();
     }
 
@@ -216,16 +238,14 @@ class SavepointEraserTest {
                 "other", "", StateSchema.Kind.TIMERS, schemas.get(0).keyFormat(), "", ""));
         writeManifest(SavepointManifest.readManifest(openStorage()).runs());
 
-        assertThat(SavepointEraser.eraseKeys(
-                        openStorage(), graph, "other", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
+        assertThat(eraseKeys( "other", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
                 .isEmpty();
         assertThat(eraseKeys(List.of("a"), LOCK_TIMEOUT)).containsExactly(0);
     }
 
     @Test
     void matchesNothingInSavepointThatPrecedesOperator() throws IOException {
-        assertThat(SavepointEraser.eraseKeys(
-                        openStorage(), graph, "later", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
+        assertThat(eraseKeys( "later", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
                 .isEmpty();
     }
 

@@ -68,7 +68,7 @@ class SavepointSourceTest {
                         fileBytes,
                         PIN.eventTime(),
                         null,
-                        null)
+                        null, null)
                 .writeManifest(directory);
     }
 

@@ -21,9 +21,13 @@ import java.util.stream.IntStream;
 public final class ErasureScopes {
     private ErasureScopes() {}
 
+    static boolean isScopeKnown(StorageRegistry storage) {
+        return storage.recovery.clusterBackups.isRecordCurrent() && !storage.recovery.isPending();
+    }
+
     /** @throws IllegalStateException while the log may still gain what the storage nodes know */
     public static ErasureScope describeScope(ClusterState state, StorageRegistry storage, String jobName) {
-        if (!storage.recovery.clusterBackups.isRecordCurrent() || storage.recovery.isPending()) {
+        if (!isScopeKnown(storage)) {
             throw new IllegalStateException("The leader has not compared its log with the storage nodes' backups yet");
         }
         JobRecord job = state.findJob(jobName);

@@ -1,4 +1,4 @@
-package io.keylane.transfer.editor;
+package io.keylane.coordinator.leader.edit;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.EditMessage.PurgeRequest;
@@ -31,12 +31,11 @@ public final class DiskPurge implements MessageHandler {
     private final Map<String, String> waitReasonsByNode = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Boolean> purged = new CompletableFuture<>();
     private PurgeRequest request;
-    private boolean hasRewritten;
+    
+    /** A node may have rewritten its shards for an earlier leader during the first round, so that is never the last. */
+    private boolean hasRewritten = true;
 
-    public DiskPurge(
-            Environment environment, int jobId, List<String> nodeNames, CheckpointId checkpoint, int[] shards) {
-        this(environment, jobId, nodeNames, checkpoint, shards, List.of(), new int[0]);
-    }
+    
 
     /** {@code otherNodeNames} are outside the job's placement, but may have held one of {@code deletedJobIds}. */
     public DiskPurge(
@@ -54,9 +53,9 @@ public final class DiskPurge implements MessageHandler {
                 new PurgeRequest(environment.createRandom().nextLong(), jobId, checkpoint, shards, deletedJobIds);
     }
 
-    /** Becomes the handler of the transport, which must know the nodes. */
+    /** The transport must know the nodes, and its handler pass on their responses. Cancelling the result ends the requests. */
     public CompletableFuture<Boolean> startPurge() {
-        environment.getTransport().setHandler(this);
+        
         awaitAllNodes();
         sendRequests();
         return purged;

@@ -1,4 +1,4 @@
-package io.keylane.transfer.editor;
+package io.keylane.coordinator.leader.edit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,8 +26,9 @@ final class DiskPurgeTest {
             node.getTransport()
                     .sendMessage(senderName, new PurgeResponse(request.purgeId(), "", shardCountsByRound.size() <= 2));
         });
-        var purge =
-                new DiskPurge(cluster.startNode("tool"), 1, List.of("storage-0"), CheckpointId.INITIAL, new int[] {7});
+        SimulatedNode leader = cluster.startNode("leader");
+var purge = new DiskPurge(leader, 1, List.of("storage-0"), CheckpointId.INITIAL, new int[] {7}, List.of(), new int[0]);
+leader.getTransport().setHandler(purge);
 
         CompletableFuture<Boolean> result = purge.startPurge();
         cluster.runUntil(result::isDone, Duration.ofSeconds(10));

@@ -1,0 +1,120 @@
+package io.keylane.transfer.edit;
+
+import io.keylane.transfer.session.ToolSession;
+import io.keylane.transfer.editor.ToolReaders;
+import io.keylane.node.StartupException;
+import java.util.Set;
+import io.keylane.admin.ProgressReporter;
+import io.keylane.admin.Polling;
+import io.keylane.transfer.state.PinnedScan;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.stateclient.PageReader;
+import java.util.List;
+import io.keylane.transfer.editor.KeyEraser;
+import java.util.stream.IntStream;
+import java.io.IOException;
+import io.keylane.transfer.editor.ErasureSearch;
+import io.keylane.transfer.editor.ErasedKeys;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.Collections;
+import io.keylane.admin.ClusterClient;
+import io.keylane.stateclient.ClientSettings;
+import io.keylane.protocol.CheckpointId;
+import java.util.BitSet;
+import java.util.Arrays;
+/** Deletes the entries of keys from a job. It pauses the job once per batch of the {@link KeyEraser}, after the search. */
+final class JobEraser {
+    private static final Duration MIN_EDIT_TIMEOUT = Duration.ofMinutes(2);
+    
+
+    /** The round within the pause takes less than the one before it. */
+    private static final Duration SHORT_ROUND_DURATION = Duration.ofMillis(300);
+
+    private static final int MAX_ROUND_COUNT = 6;
+
+    /** Lets the job catch up between two pauses. */
+    private static final Duration BATCH_INTERVAL = Duration.ofSeconds(5);
+
+    record Result(CheckpointId lastCommit, Set<Integer> matchedIndexes) {}
+
+    private final ClusterClient client;
+    private final String jobName;
+    private final int jobId;
+    private final Duration timeout;
+    private final int keyCount;
+    private final ErasureSearch search;
+
+    JobEraser(ClusterClient client, String jobName, int jobId, ErasedKeys keys, List<byte[]> operatorKeys, Duration timeout) {
+        this.client = client;
+        this.jobName = jobName;
+        this.jobId = jobId;
+        this.timeout = timeout;
+        keyCount = keys.countKeys();
+        search = new ErasureSearch(keys, operatorKeys);
+    }
+
+    /** Starts the search at {@code checkpoint}. */
+    Result eraseKeys(PinnedCheckpoint checkpoint, Consumer<String> output) throws IOException {
+        CheckpointId lastCommit = checkpoint.checkpoint();
+        runRound(checkpoint, 0);
+        for (int startIndex = 0; startIndex < keyCount; ) {
+            if (startIndex > 0) {
+                Polling.sleepFor(BATCH_INTERVAL);
+            }
+            runRoundsUntilShort(startIndex);
+            int endIndex = KeyEraser.findBatchEnd(search, startIndex);
+            KeyEraser.Deletion deletion = eraseBatch(startIndex, endIndex);
+            lastCommit = deletion.checkpoint();
+            output.accept("Erased %d entries at checkpoint %s.".formatted(deletion.entryCount(), lastCommit));
+            startIndex = endIndex;
+        }
+        return new Result(lastCommit, search.listMatchedIndexes());
+    }
+
+    /** Each pin also seals the memtables, so the next round skips what they have now. */
+    private void runRoundsUntilShort(int startIndex) throws IOException {
+        long previousNanos = Long.MAX_VALUE;
+        for (int count = 0; count < MAX_ROUND_COUNT; count++) {
+            PinnedCheckpoint checkpoint = PinnedScan.describeCheckpoint(client);
+            long startNanos = System.nanoTime();
+            runRound(checkpoint, startIndex);
+            long roundNanos = System.nanoTime() - startNanos;
+            if (roundNanos < SHORT_ROUND_DURATION.toNanos() || roundNanos > previousNanos) {
+                return;
+            }
+            previousNanos = roundNanos;
+        }
+    }
+
+    private void runRound(PinnedCheckpoint checkpoint, int startIndex) throws IOException {
+        requireSameJob(checkpoint.jobId());
+        ProgressReporter progress = new ProgressReporter("Searching");
+        try (ToolSession session = new ToolSession(client.getAccess())) {
+            PageReader reader = ToolReaders.openReader(session.getEnvironment(), checkpoint, ClientSettings.DEFAULT);
+            var source = new ErasureSearch.Source(reader, checkpoint.checkpoint(), checkpoint.catalog(), checkpoint.placement());
+            session.awaitSearch(session.submitStep(() -> search.runRound(source, startIndex)), search, progress);
+        }
+    }
+
+    private KeyEraser.Deletion eraseBatch(int startIndex, int endIndex) throws IOException {
+        ProgressReporter progress = new ProgressReporter("Erasing");
+        return ToolSession.runEdit(client, jobName, timeout, progress, (session, editor, grant) -> {
+            requireSameJob(grant.jobId());
+            return session.awaitStep(
+                    session.submitStep(() -> KeyEraser.eraseKeys(editor, search, grant.catalog(), startIndex, endIndex, "")
+                            .thenCompose(deletion -> editor.finishEdit(new long[0]).thenApply(checkpoint -> deletion))),
+                    Collections.max(List.of(MIN_EDIT_TIMEOUT, timeout)),
+                    editor::getWaitReason,
+                    progress);
+        });
+    }
+
+    /** @throws StartupException if another job has taken the name, and so may have the keys again */
+    void requireSameJob(int currentJobId) {
+        if (currentJobId != jobId) {
+            throw new StartupException("job='%s' was replaced or deleted during the erasure, so the keys may remain: repeat the command".formatted(jobName));
+        }
+    }
+}

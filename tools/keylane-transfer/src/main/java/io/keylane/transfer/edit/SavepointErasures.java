@@ -1,0 +1,93 @@
+package io.keylane.transfer.edit;
+
+import java.util.ArrayList;
+import io.keylane.node.StartupException;
+import java.util.Set;
+import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.transfer.savepoint.SavepointEraser;
+import io.keylane.transfer.savepoint.SavepointAddress;
+import io.keylane.transfer.savepoint.SavepointAccess;
+import io.keylane.transfer.savepoint.RegisteredSavepoints;
+import java.util.function.Predicate;
+import io.keylane.storage.object.ObjectStoreException;
+import java.util.List;
+import java.util.LinkedHashSet;
+import java.io.IOException;
+import java.util.HashSet;
+import java.time.Duration;
+import java.util.function.Consumer;
+import io.keylane.admin.ClusterClient;
+import io.keylane.transfer.state.ErasureRequest;
+/**
+ * Applies one erasure to the job's registered savepoints and to {@code namedSavepoints}.
+ *
+ * @param isFromOtherPath selects the savepoints from before a copy or move of the cluster, which its original may need unchanged
+ */
+record SavepointErasures(ClusterClient client, String jobName, ErasureRequest request, Set<SavepointAddress> namedSavepoints, SavepointAccess savepointAccess, Predicate<SavepointLocation> isFromOtherPath, Duration lockTimeout) {
+    /** Returns the indexes of the keys that had an entry, and adds what it could not reach to {@code failures}. See {@link SavepointEraser#eraseKeys}. */
+Set<Integer> eraseKeys(boolean isDeferred, Consumer<String> output,
+            List<String> failures)
+            throws IOException {
+        Set<SavepointAddress> addresses = new LinkedHashSet<>(namedSavepoints);
+        List<SavepointLocation> reachedLocations = new ArrayList<>();
+Set<String> unreachedSavepoints = new LinkedHashSet<>();
+        Set<SavepointAddress> sharedSavepoints = new LinkedHashSet<>();
+        for (SavepointLocation location : client.listSavepoints(jobName)) {
+            if (location.equals(SavepointLocation.UNLISTED)) {
+                failures.add(
+                        "savepoints that the list lacks, since the coordinators have lost their log. Name them with"
+                                + " --savepoint from now on, and confirm that with 'keylane savepoint forget --unlisted'");
+                continue;
+            }
+            String failure;
+            try {
+                RegisteredSavepoints.waitUntilWritten(location, savepointAccess, lockTimeout);
+                failure = RegisteredSavepoints.findAccessFailure(location, savepointAccess);
+            } catch (IOException | StartupException exception) {
+                failure = ObjectStoreException.describeFailure(exception);
+            }
+            if (failure == null && RegisteredSavepoints.isRegisteredStorage(location, savepointAccess)) {
+reachedLocations.add(location);
+}
+if (failure == null && isFromOtherPath.test(location)) {
+                sharedSavepoints.add(new SavepointAddress(location.path()));
+            } else if (failure == null) {
+                addresses.add(new SavepointAddress(location.path()));
+                if (!reachedLocations.contains(location)) {
+                    failures.add(
+                            ("the savepoint %s on %s, since this machine's directory at that path may be a copy. Repeat the command there."
+                                            + " If both machines share the directory, run 'keylane savepoint forget', and name it with --savepoint from now on")
+                                    .formatted(location.path(), location.host()));
+                }
+            } else {
+                unreachedSavepoints.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
+            }
+        }
+        sharedSavepoints.removeAll(addresses);
+        sharedSavepoints.forEach(savepoint -> failures.add(
+                ("the savepoint %s, which is unchanged, since it precedes a copy or move of this cluster's directory,"
+                                + " and may also belong to the original."
+                                + " Name it with --savepoint to rewrite it, or run 'keylane savepoint forget' on this cluster")
+                        .formatted(savepoint)));
+        Set<Integer> allMatchedIndexes = new HashSet<>();
+        for (SavepointAddress address : addresses) {
+            try {
+                SavepointEraser.Rewrite rewrite = SavepointEraser.eraseKeys(address.openStorage(savepointAccess), request, isDeferred, lockTimeout);
+                allMatchedIndexes.addAll(rewrite.matchedIndexes());
+                reachedLocations.stream()
+                        .filter(location -> location.path().equals(address.text()))
+                        .forEach(location -> rewrite.erasureIds().forEach(erasureId -> client.recordRewrite(erasureId, location)));
+                output.accept(isDeferred ? "A restore of %s will omit the keys.".formatted(address) : "Erased %d keys from %s.".formatted(rewrite.matchedIndexes().size(), address));
+            } catch (IOException | StartupException exception) {
+                unreachedSavepoints.add("%s (%s)".formatted(address, ObjectStoreException.describeFailure(exception)));
+            }
+        }
+        if (!unreachedSavepoints.isEmpty()) {
+            failures.add(("these savepoints: %s.%nRepeat the command on a machine that can write them."
+                            + " For one that no longer exists, run 'keylane savepoint forget'")
+                    .formatted(String.join("; ", unreachedSavepoints)));
+        }
+        return allMatchedIndexes;
+    }
+
+}
