@@ -22,9 +22,6 @@ from typing import Any, Callable
 REPOSITORY = Path(__file__).resolve().parent.parent
 CHECKER = REPOSITORY / "benchmarks/checker/checker"
 ERASED_CARD_COUNT = 10_000
-ERASED_CARD_SUFFIX = "-erased-card"
-# Before the first event of the checker's workloads, and within their retention period.
-ERASED_EVENT_TIME = 1_699_990_000_000
 IDLE_SECONDS = 12
 OUTAGE_SECONDS = 15
 Figures = dict[str, float]
@@ -120,17 +117,18 @@ def return_node(cluster: Cluster) -> Figures:
     cluster.kill_node("storage-0")
     staged_bytes = cluster.read_metric("storage-2", "storage_staged_bytes_total")
     time.sleep(OUTAGE_SECONDS)
-    missed_mb = (cluster.read_metric("storage-2", "storage_staged_bytes_total") - staged_bytes) / 1e6
     figures = cluster.repair_node()
+    missed_mb = (cluster.read_metric("storage-2", "storage_staged_bytes_total") - staged_bytes) / 1e6
     return figures | {"missed_mb": missed_mb, "read_per_missed": (figures["copied_mb"] + figures["digested_mb"]) / missed_mb}
 
 
 def erase_cards(cluster: Cluster) -> Figures:
+    keys_file = cluster.directory.parent / "cards.txt"
     start_seconds = time.time()
-    output = cluster.run_keylane("state", "erase", "card", "--keys-file", cluster.directory.parent / "cards.txt", "--map", "merchant/seen-cards")
+    output = cluster.run_keylane("state", "erase", "card", "--keys-file", keys_file, "--map", "merchant/seen-cards")
     end_seconds = time.time()
     directories = [cluster.get_data_directory(name) for name in cluster.list_nodes("storage")]
-    remaining_files = subprocess.run(["grep", "-rlFs", "-e", ERASED_CARD_SUFFIX, *directories], capture_output=True, text=True).stdout
+    remaining_files = subprocess.run(["grep", "-rlFs", "-f", keys_file, *directories], capture_output=True, text=True).stdout
     if remaining_files:
         raise RuntimeError(f"Erased cards remain in {remaining_files}")
     entry_counts = [int(line.split()[1]) for line in output.splitlines() if " entries at checkpoint " in line]
@@ -145,18 +143,6 @@ def measure_balance(cluster: Cluster) -> Figures:
 
 
 OPERATIONS = {"rebuild": rebuild_node, "return": return_node, "erase": erase_cards, "balance": measure_balance}
-
-
-def write_erased_cards(directory: Path, purchase_count: int) -> None:
-    """The workload has no later event of these cards, so their erasure changes no output."""
-    cards = [f"{random.getrandbits(48):012x}{ERASED_CARD_SUFFIX}" for _ in range(ERASED_CARD_COUNT)]
-    (directory / "cards.txt").write_text("\n".join(cards))
-    with open(directory / "purchases.txt", "w") as file:
-        for index in range(purchase_count * len(cards)):
-            card = cards[index % len(cards)]
-            purchase = {"event_id": f"erased-{index}", "type": "PURCHASE", "card_id": card, "merchant_id": f"merchant-{random.randrange(1, 100_000)}",
-                        "country": "US", "amount": 100, "event_time": ERASED_EVENT_TIME}
-            file.write(f"{card}\t{json.dumps(purchase)}\n")
 
 
 def run_operations(cluster: Cluster, options: argparse.Namespace) -> list[tuple[str, Figures]]:
@@ -188,7 +174,7 @@ def run_benchmark(options: argparse.Namespace, cluster: Cluster, start_checker: 
     directory = cluster.directory.parent
     kafka = ["--bootstrap-servers", f"127.0.0.1:{options.base_port}"]
     workload = [*kafka, "--workload", REPOSITORY / "benchmarks/checker/workloads/standard.properties", "--seed", random.getrandbits(30),
-                *(f"--set={value}" for value in [f"cards={options.cards}", f"events={options.rate * options.seconds}", f"event_time_rate={options.rate}",
+                *(f"--set={value}" for value in [f"preload={options.purchases}", f"events={options.rate * options.seconds}", f"event_time_rate={options.rate}",
                                                  f"hold-timeout-ms={options.hold_timeout_ms}", *options.workload_set])]
     # The peers' logs must not cover the outage.
     settings = ["storage.log-flush-size=32MiB", "storage.log-retention-size=8MiB"] if "return" in options.operations else []
@@ -200,13 +186,13 @@ def run_benchmark(options: argparse.Namespace, cluster: Cluster, start_checker: 
                 *(f"--{role}-jvm-option=-Xmx1500m" for role in ("worker", "storage")),
                 *(f"--set={value}" for value in ["job.key-groups=64", *settings, *options.set]),
                 "--", *kafka, "--window-ms", 10000, "--hold-timeout-ms", options.hold_timeout_ms)
-    if "erase" in options.operations:
-        write_erased_cards(directory, options.erased_purchases)
-        run_command(CHECKER, "produce", *workload, "--input", directory / "purchases.txt")
-        # The preload starts after their scores.
-        time.sleep(10 + options.erased_purchases / 5)
-    run_command(CHECKER, "produce", *workload, "--phase=preload")
-    checker = start_checker("run", *workload, "--rate", options.rate, "--sample=0.02", "--output-directory", directory / "checker")
+    # Only the preload has the erased cards, so their erasure changes no output. Both phases count the same preloaded events.
+    erased_indexes = range(options.cards, options.cards + ERASED_CARD_COUNT)
+    (directory / "cards.txt").write_text("\n".join(f"card-{index * 0x9E3779B1 % 2**32:08x}" for index in erased_indexes))
+    run_command(CHECKER, "produce", *workload, "--phase=preload", f"--set=cards={erased_indexes.stop}",
+                f"--set=preload_hot_card_purchases={options.hot_purchases}")
+    checker = start_checker("run", *workload, "--rate", options.rate, "--sample=0.02", "--output-directory", directory / "checker",
+                            f"--set=cards={options.cards}", f"--set=preload_hot_card_purchases={options.hot_purchases + ERASED_CARD_COUNT * options.purchases}")
     wait_until(lambda: "measured phase" in (directory / "run.log").read_text() or checker.poll() is not None)
     results = run_operations(cluster, options)
     exit_code = checker.wait()
@@ -223,7 +209,8 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=100_000, help="events per second")
     parser.add_argument("--seconds", type=int, default=90, help="the duration of the load")
     parser.add_argument("--hold-timeout-ms", type=int, default=20_000, help="a longer one leaves more timers")
-    parser.add_argument("--erased-purchases", type=int, default=10, help="per erased card")
+    parser.add_argument("--purchases", type=int, default=1, help="preloaded per card")
+    parser.add_argument("--hot-purchases", type=int, default=100_000, help="preloaded for the hot card")
     parser.add_argument("--storage-nodes", type=int, default=3)
     parser.add_argument("--kills", action="store_true", help="kills and restarts a node of each role during each operation")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a Keylane setting")
