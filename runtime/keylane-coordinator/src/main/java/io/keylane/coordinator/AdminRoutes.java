@@ -1,7 +1,5 @@
 package io.keylane.coordinator;
 
-import java.util.Base64;
-import java.util.BitSet;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.monitoring.DashboardAssets;
@@ -12,6 +10,8 @@ import io.keylane.node.NodeContext;
 import io.keylane.node.admin.AdminHandler;
 import io.keylane.protocol.CheckpointId;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -70,10 +70,21 @@ final class AdminRoutes {
                 "GET",
                 "/erasure-scope",
                 query -> callLeader(leader -> leader.describeErasureScope(query.getOrDefault("job", ""))));
-        addConfirmedRoute("POST", "/erasures", query -> callLeader(leader -> leader.getErasures().tryAddErasure(
-                query.getOrDefault("id", ""), query.getOrDefault("job", ""), parseNumber(query, "job-id", Integer::parseInt), parsePin(query),
-                BitSet.valueOf(Base64.getUrlDecoder().decode(query.getOrDefault("shards", ""))))));
-        addConfirmedRoute("POST", "/erasures/rewritten", query -> callLeader(leader -> leader.getErasures().tryRecordRewrite(query.getOrDefault("id", ""), parseSavepoint(query))));
+        addConfirmedRoute(
+                "POST",
+                "/erasures",
+                query -> callLeader(leader -> leader.getErasures()
+                        .tryAddErasure(
+                                query.getOrDefault("id", ""),
+                                query.getOrDefault("job", ""),
+                                parseNumber(query, "job-id", Integer::parseInt),
+                                parsePin(query),
+                                BitSet.valueOf(Base64.getUrlDecoder().decode(query.getOrDefault("shards", ""))))));
+        addConfirmedRoute(
+                "POST",
+                "/erasures/rewritten",
+                query -> callLeader(leader ->
+                        leader.getErasures().tryRecordRewrite(query.getOrDefault("id", ""), parseSavepoint(query))));
         addConfirmedRoute(
                 "POST",
                 "/decommission/wiped",

@@ -1,18 +1,20 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import io.keylane.coordinator.admin.SavepointLocation;
-import java.util.List;
-import io.keylane.coordinator.admin.JobState;
-import io.keylane.coordinator.state.JobRecord;
+
 import io.keylane.coordinator.admin.ErasureStatus;
-import java.time.Duration;
-import io.keylane.protocol.CheckpointId;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.state.Change;
-import java.util.BitSet;
-import org.junit.jupiter.api.BeforeEach;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 final class ErasureProgressTest {
     private final ScriptedCluster cluster = new ScriptedCluster(3, 4, Duration.ofMinutes(10));
     private String jobName;
@@ -38,7 +40,8 @@ final class ErasureProgressTest {
             assertThat(erasure.purgeEpochMillis()).isNull();
             assertThat(erasure.waitReason()).isEqualTo("storage-2 (its store)");
         });
-        assertThat(slowNode.purgeRequests.get(slowNode.purgeRequests.size() - 1).shards()).containsExactly(1, 2);
+        assertThat(slowNode.purgeRequests.get(slowNode.purgeRequests.size() - 1).shards())
+                .containsExactly(1, 2);
         slowNode.purgeWaitReason = "";
         cluster.runForMillis(3000);
         assertThat(listErasures()).hasSize(2).allMatch(erasure -> erasure.completionEpochMillis() != null);
@@ -82,14 +85,20 @@ final class ErasureProgressTest {
     }
 
     private void registerSavepoint(SavepointLocation location, boolean isRegistered) {
-        cluster.runUntil(() -> cluster.getLeader().tryRegisterSavepoint(new Change.RegisterSavepoint(location, isRegistered)), 5000);
+        cluster.runUntil(
+                () -> cluster.getLeader().tryRegisterSavepoint(new Change.RegisterSavepoint(location, isRegistered)),
+                5000);
     }
 
     private void addErasure(String erasureId, int shard) {
         BitSet shards = new BitSet();
         shards.set(shard);
         JobRecord job = cluster.getJob();
-        cluster.runUntil(() -> cluster.getLeader().getErasures().tryAddErasure(erasureId, jobName, job.jobId(), job.getCompleted(), shards), 5000);
+        cluster.runUntil(
+                () -> cluster.getLeader()
+                        .getErasures()
+                        .tryAddErasure(erasureId, jobName, job.jobId(), job.getCompleted(), shards),
+                5000);
         cluster.runForMillis(1000);
     }
 

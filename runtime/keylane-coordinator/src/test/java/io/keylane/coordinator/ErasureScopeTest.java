@@ -76,7 +76,8 @@ final class ErasureScopeTest {
                 List.of(),
                 Map.of(),
                 empty.storageMembership(),
-                empty.savepoints(), empty.erasures());
+                empty.savepoints(),
+                empty.erasures());
         upgraded.log.commitEntry(new Command("", 0, new Change.MergeClusterRecord(record)).toBytes());
         upgraded.runForMillis(5000);
 

@@ -1,7 +1,5 @@
 package io.keylane.coordinator;
 
-import io.keylane.protocol.message.EditMessage.PurgeResponse;
-import io.keylane.protocol.message.EditMessage.PurgeRequest;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.message.BackupMessage;
@@ -11,6 +9,8 @@ import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
+import io.keylane.protocol.message.EditMessage.PurgeRequest;
+import io.keylane.protocol.message.EditMessage.PurgeResponse;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -31,8 +31,8 @@ final class ScriptedStorageNode implements MessageHandler {
     String diskFailure = "";
     String zone = "";
     boolean reportsBackups;
-String purgeWaitReason = "";
-final List<PurgeRequest> purgeRequests = new ArrayList<>();
+    String purgeWaitReason = "";
+    final List<PurgeRequest> purgeRequests = new ArrayList<>();
     private final Map<Integer, BackupMessage.BackupPosition> backups = new TreeMap<>();
 
     private final Environment environment;
@@ -57,7 +57,9 @@ final List<PurgeRequest> purgeRequests = new ArrayList<>();
         }
         if (message instanceof PurgeRequest request) {
             purgeRequests.add(request);
-            environment.getTransport().sendMessage(senderName, new PurgeResponse(request.purgeId(), purgeWaitReason, false));
+            environment
+                    .getTransport()
+                    .sendMessage(senderName, new PurgeResponse(request.purgeId(), purgeWaitReason, false));
         } else if (message instanceof PlacementUpdate update) {
             placementVersions.merge(update.jobId(), update.placement().version(), Math::max);
         } else if (reportsBackups && message instanceof BackupMessage.Backup backup) {

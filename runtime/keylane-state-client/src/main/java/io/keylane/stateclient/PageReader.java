@@ -66,19 +66,54 @@ public final class PageReader {
             int maxBytes,
             boolean isTail,
             StateClient.PageCallback callback) {
-        submitScan(shard, requestId -> new StorageMessage.ScanRequest(context.client(), requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount, maxBytes, isTail, null), callback);
+        submitScan(
+                shard,
+                requestId -> new StorageMessage.ScanRequest(
+                        context.client(),
+                        requestId,
+                        shard,
+                        floor,
+                        isPinned,
+                        fromKey,
+                        toKey,
+                        maxEntryCount,
+                        maxBytes,
+                        isTail,
+                        null),
+                callback);
     }
 
     /** Reads one page of {@code search}, at {@code floor} or a later checkpoint. */
-    public void searchKeys(int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, StorageMessage.KeySearch search, StateClient.PageCallback callback) {
-        submitScan(shard, requestId -> new StorageMessage.ScanRequest(context.client(), requestId, shard, floor, false, fromKey, toKey, maxEntryCount, 0, false, search), callback);
+    public void searchKeys(
+            int shard,
+            CheckpointId floor,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount,
+            StorageMessage.KeySearch search,
+            StateClient.PageCallback callback) {
+        submitScan(
+                shard,
+                requestId -> new StorageMessage.ScanRequest(
+                        context.client(),
+                        requestId,
+                        shard,
+                        floor,
+                        false,
+                        fromKey,
+                        toKey,
+                        maxEntryCount,
+                        0,
+                        false,
+                        search),
+                callback);
     }
 
     private void submitScan(int shard, LongFunction<StorageMessage> messageFactory, StateClient.PageCallback callback) {
         submitRequest(new PageRequest(shard, messageFactory, response -> {
-                    var page = (StorageMessage.ScanResponse) response;
-                    callback.handlePage(page.entries(), page.isLast());
-                }));
+            var page = (StorageMessage.ScanResponse) response;
+            callback.handlePage(page.entries(), page.isLast());
+        }));
     }
 
     /** Reads one page, with the parameters of {@link StorageMessage.OutboxRequest}. It has only whole outboxes. */

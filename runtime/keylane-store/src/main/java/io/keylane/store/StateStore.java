@@ -1,7 +1,7 @@
 package io.keylane.store;
 
-import io.keylane.protocol.CheckpointId;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import java.util.List;
@@ -169,7 +169,8 @@ public interface StateStore extends AutoCloseable {
      * Like {@link #scanEntries}, but it may omit values, the keys that {@code predicate} rejects, and the entries that no segment
      * after {@code changedAfter} has written. A page may end with an absent entry, after which the next one starts.
      */
-    default boolean searchKeys(long shard, ScanRange range, CheckpointId changedAfter, KeyPredicate predicate, ByteWriter entries) {
+    default boolean searchKeys(
+            long shard, ScanRange range, CheckpointId changedAfter, KeyPredicate predicate, ByteWriter entries) {
         return scanEntries(shard, range, entries);
     }
 

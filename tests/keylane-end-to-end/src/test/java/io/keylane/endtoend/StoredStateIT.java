@@ -113,22 +113,26 @@ class StoredStateIT extends AccountClusterFixture {
         runCommand("savepoint create", savepoint).requireSuccess();
         Set<String> otherEntries = new HashSet<>(exportEntries());
         assertThat(otherEntries.removeIf(line -> line.contains(KEY))).isTrue();
-        assertThat(otherEntries.removeIf(line -> line.contains("\"map_key\":2"))).isTrue();
+        assertThat(otherEntries.removeIf(line -> line.contains("\"map_key\":2")))
+                .isTrue();
 
         runCommand("state erase --map ledger/account", AccountJob.OPERATOR, 2).requireFailure("ledger/notes");
         runCommand("state erase --no-wait", AccountJob.OPERATOR, KEY, KEY).requireSuccess();
-        runCommand("state erase --no-wait --map ledger/notes", AccountJob.OPERATOR, 2).requireSuccess();
+        runCommand("state erase --no-wait --map ledger/notes", AccountJob.OPERATOR, 2)
+                .requireSuccess();
         assertThat(exportEntries()).isEqualTo(otherEntries);
         runCommand("savepoint restore --replace", savepoint).requireSuccess();
 
         assertThat(exportEntries()).isEqualTo(otherEntries);
         var client = cluster.createClient(null);
-        Keylane.waitUntil("only the savepoint has the keys", () -> client.getStatus().erasures().stream().allMatch(erasure -> erasure.waitReason().endsWith("/savepoint")));
+        Keylane.waitUntil("only the savepoint has the keys", () -> client.getStatus().erasures().stream()
+                .allMatch(erasure -> erasure.waitReason().endsWith("/savepoint")));
         assertThat(client.getStatus().erasures()).hasSize(3);
         assertThat(findFilesWithText(directory, KEY)).isEmpty();
         assertThat(findFilesWithText(savepoint, KEY)).isNotEmpty();
         runCommand("savepoint delete", savepoint).requireSuccess();
-        Keylane.waitUntil("the erasures are complete", () -> client.getStatus().erasures().stream().allMatch(erasure -> erasure.completionEpochMillis() != null));
+        Keylane.waitUntil("the erasures are complete", () -> client.getStatus().erasures().stream()
+                .allMatch(erasure -> erasure.completionEpochMillis() != null));
         assertThat(runCommand("status").output()).contains("last byte gone");
     }
 

@@ -1,8 +1,5 @@
 package io.keylane.admin;
 
-import java.util.Arrays;
-import java.util.Base64;
-import java.util.BitSet;
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.ErasureScope;
@@ -21,6 +18,9 @@ import io.keylane.protocol.SkippedRecord;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * refuses as invalid throws {@link StartupException}; any other failure {@link ClusterUnavailableException}. Immutable.
  */
 public final class ClusterClient {
-private static final int MAX_SHARD_COUNT_IN_URL = 16_384;
+    private static final int MAX_SHARD_COUNT_IN_URL = 16_384;
     private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(35);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -233,13 +233,14 @@ private static final int MAX_SHARD_COUNT_IN_URL = 16_384;
 
     /** Returns when the coordinators have stored {@code location}, or have removed it unless {@code isRegistered}. */
     public void registerSavepoint(SavepointLocation location, boolean isRegistered) {
-        postUntilCommitted(isRegistered ? "/savepoints" : "/savepoints/forget", createSavepointParameters(location), "savepoints");
+        postUntilCommitted(
+                isRegistered ? "/savepoints" : "/savepoints/forget", createSavepointParameters(location), "savepoints");
     }
 
     /** Has the coordinators purge the entries that were deleted in {@code shards}, or in all if there is none, through {@code checkpoint}. */
     public void addErasure(String erasureId, String jobName, int jobId, CheckpointId checkpoint, int[] shards) {
-BitSet shardSet = new BitSet();
-Arrays.stream(shards).forEach(shardSet::set);
+        BitSet shardSet = new BitSet();
+        Arrays.stream(shards).forEach(shardSet::set);
         Map<String, String> parameters = createPinParameters(checkpoint);
         parameters.putAll(Map.of("id", erasureId, "job", jobName, "job-id", Integer.toString(jobId)));
         if (shardSet.length() <= MAX_SHARD_COUNT_IN_URL) {
@@ -258,7 +259,8 @@ Arrays.stream(shards).forEach(shardSet::set);
     private Map<String, String> createSavepointParameters(SavepointLocation location) {
         Map<String, String> parameters = createPinParameters(location.checkpoint());
         parameters.putAll(Map.of("job", location.job(), "instance", location.jobInstanceId()));
-        parameters.putAll(Map.of("host", location.host(), "path", location.path(), "directory-id", location.directoryId()));
+        parameters.putAll(
+                Map.of("host", location.host(), "path", location.path(), "directory-id", location.directoryId()));
         parameters.put("security-directory", location.securityDirectory());
         return parameters;
     }

@@ -1,7 +1,8 @@
 package io.keylane.coordinator.admin;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The removal of the bytes of the entries that an erasure has deleted through {@code checkpoint}.
  *

@@ -56,7 +56,8 @@ public record StatusResponse(
         List<CoordinatorStatus> coordinators,
         @Nullable Long outputAgeMillis,
         List<TaskStatus> busiestTasks,
-        List<Finding> findings, List<ErasureStatus> erasures) {
+        List<Finding> findings,
+        List<ErasureStatus> erasures) {
 
     public StatusResponse withFigures(
             Measurements newMeasurements,
@@ -80,7 +81,8 @@ public record StatusResponse(
             List<KeyStatus> newKeys,
             @Nullable Long newOutputAgeMillis,
             List<TaskStatus> newTasks,
-            List<Finding> newFindings, List<ErasureStatus> newErasures) {
+            List<Finding> newFindings,
+            List<ErasureStatus> newErasures) {
         return new StatusResponse(
                 job,
                 jobState,
@@ -106,7 +108,9 @@ public record StatusResponse(
                 skippedRecords,
                 coordinators,
                 newOutputAgeMillis,
-                newTasks, newFindings, newErasures);
+                newTasks,
+                newFindings,
+                newErasures);
     }
 
     /** Returns the nodes from which a new leader has yet to hear. */

@@ -1,7 +1,5 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.protocol.message.EditMessage;
-import io.keylane.coordinator.leader.edit.ErasureScheduler;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
@@ -17,6 +15,7 @@ import io.keylane.coordinator.leader.backup.JobBackups;
 import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.edit.EditScheduler;
+import io.keylane.coordinator.leader.edit.ErasureScheduler;
 import io.keylane.coordinator.leader.edit.ErasureScopes;
 import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.leader.membership.WorkerSession;
@@ -72,7 +71,7 @@ public final class Leader implements MessageHandler {
     private final StorageRegistry storage;
     private final StorageAdmin storageAdmin;
     private final ErasureScheduler erasures;
-private final JobMonitors monitors;
+    private final JobMonitors monitors;
     private final JobControllers controllers;
     private final LookupSubscribers lookupSubscribers;
     private EventLoop.ScheduledAction tickAction;
@@ -90,7 +89,7 @@ private final JobMonitors monitors;
         this.storage = new StorageRegistry(context);
         this.storageAdmin = new StorageAdmin(context, storage);
         this.erasures = new ErasureScheduler(context, storage);
-this.monitors = new JobMonitors(context, storage, registry, coordinators);
+        this.monitors = new JobMonitors(context, storage, registry, coordinators);
         this.lookupSubscribers = new LookupSubscribers(context, storage.recovery::isPending);
         this.controllers = new JobControllers(context, storage);
         storage.recovery.clusterBackups.requireBackup();
@@ -152,8 +151,8 @@ this.monitors = new JobMonitors(context, storage, registry, coordinators);
         } else if (message instanceof EditRequest request) {
             handleEditRequest(senderName, request);
         } else if (message instanceof EditMessage.PurgeResponse response) {
-erasures.handleResponse(senderName, response);
-}
+            erasures.handleResponse(senderName, response);
+        }
     }
 
     @Override
@@ -187,7 +186,7 @@ erasures.handleResponse(senderName, response);
     public void close() {
         tickAction.cancel();
         monitors.close();
-erasures.close();
+        erasures.close();
         RuntimeException cause =
                 new IllegalStateException("The leadership of term=%d has ended".formatted(context.term));
         controllers.forEachController(controller -> controller.close(cause));
@@ -210,7 +209,7 @@ erasures.close();
 
     public StatusResponse getStatus(@Nullable String jobName, boolean showsKeys) {
         StatusResponse status = monitors.createStatus(controllers.findController(jobName), showsKeys);
-return status.withErasures(erasures.listErasures(status.job()));
+        return status.withErasures(erasures.listErasures(status.job()));
     }
 
     /** Shows the first job if {@code jobName} is null. */
@@ -255,10 +254,10 @@ return status.withErasures(erasures.listErasures(status.job()));
     }
 
     public ErasureScheduler getErasures() {
-return erasures;
-}
+        return erasures;
+    }
 
-public ErasureScope describeErasureScope(String jobName) {
+    public ErasureScope describeErasureScope(String jobName) {
         return ErasureScopes.describeScope(context.state, storage, jobName);
     }
 
@@ -409,7 +408,7 @@ public ErasureScope describeErasureScope(String jobName) {
         controllers.removeUnusedControllers();
         controllers.forEachController(JobController::update);
         controllers.forEachController(monitors::updateProgress);
-erasures.advanceErasures();
+        erasures.advanceErasures();
         storageAdmin.update();
         tickAction = context.environment
                 .getMainLoop()
@@ -515,11 +514,11 @@ erasures.advanceErasures();
         }
 
         @Override
-public Runnable visitRecordErasure(Change.RecordErasure change) {
-return this::backUpClusterRecord;
-}
+        public Runnable visitRecordErasure(Change.RecordErasure change) {
+            return this::backUpClusterRecord;
+        }
 
-/** A restoration does not call it, because what that adds has come from a backup. */
+        /** A restoration does not call it, because what that adds has come from a backup. */
         private void backUpClusterRecord() {
             storage.recovery.clusterBackups.requireBackup();
             storage.recovery.handleCommit();

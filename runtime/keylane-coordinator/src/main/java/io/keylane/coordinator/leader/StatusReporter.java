@@ -95,7 +95,8 @@ final class StatusReporter {
                     coordinators.get(),
                     null,
                     List.of(),
-                    List.of(new Finding(Finding.Cause.STARTING, List.of(), reason)), List.of());
+                    List.of(new Finding(Finding.Cause.STARTING, List.of(), reason)),
+                    List.of());
         }
         Failure storedFailure = job.lifecycle().failure();
         Failure failure = masksFailure && storedFailure != null ? storedFailure.maskMessage() : storedFailure;
@@ -130,7 +131,8 @@ final class StatusReporter {
                 coordinators.get(),
                 null,
                 List.of(),
-                List.of(), List.of());
+                List.of(),
+                List.of());
     }
 
     /** Epochs without output count as published, also if no worker is left to report them. */

@@ -42,7 +42,7 @@ public sealed interface Change {
 
         R visitRegisterSavepoint(RegisterSavepoint change);
 
-R visitRecordErasure(RecordErasure change);
+        R visitRecordErasure(RecordErasure change);
     }
 
     <R> R accept(Visitor<R> visitor);

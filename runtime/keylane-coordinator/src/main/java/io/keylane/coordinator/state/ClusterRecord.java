@@ -1,8 +1,8 @@
 package io.keylane.coordinator.state;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state that belongs to no job. Each storage node keeps a backup of it.
@@ -15,7 +15,8 @@ public record ClusterRecord(
         List<KnownJob> jobs,
         Map<String, Integer> retiredAttempts,
         StorageMembership storageMembership,
-        SavepointRegistry savepoints, @Nullable ErasureRegistry erasures) {
+        SavepointRegistry savepoints,
+        @Nullable ErasureRegistry erasures) {
 
     /**
      * What orders the logs of one cluster, of which a later one starts again at term 1 after a loss.
@@ -63,12 +64,19 @@ public record ClusterRecord(
     }
 
     public ClusterRecord withIdentity(LogIdentity newIdentity) {
-        return new ClusterRecord(newIdentity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints, erasures);
+        return new ClusterRecord(
+                newIdentity, highestJobId, jobs, retiredAttempts, storageMembership, savepoints, erasures);
     }
 
     /** Returns the next revision of this record. */
     public ClusterRecord withJobs(int newHighestJobId, List<KnownJob> newJobs) {
         return new ClusterRecord(
-                identity.advanceRevision(), newHighestJobId, newJobs, retiredAttempts, storageMembership, savepoints, erasures);
+                identity.advanceRevision(),
+                newHighestJobId,
+                newJobs,
+                retiredAttempts,
+                storageMembership,
+                savepoints,
+                erasures);
     }
 }

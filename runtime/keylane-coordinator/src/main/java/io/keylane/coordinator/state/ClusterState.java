@@ -65,7 +65,8 @@ public final class ClusterState {
             @Nullable LogIdentity identity,
             List<KnownJob> lostJobs,
             Map<String, String> zonesByNode,
-            List<String> discardedInstanceIds, @Nullable ErasureRegistry erasures) {}
+            List<String> discardedInstanceIds,
+            @Nullable ErasureRegistry erasures) {}
 
     private static final int MAX_DISCARDED_INSTANCE_COUNT = 64;
 
@@ -78,7 +79,7 @@ public final class ClusterState {
     private StorageMembership storageMembership = StorageMembership.INITIAL;
     private SavepointRegistry savepoints = SavepointRegistry.EMPTY;
     private ErasureRegistry erasures = ErasureRegistry.EMPTY;
-private JobIds jobIds = new JobIds(0, List.of());
+    private JobIds jobIds = new JobIds(0, List.of());
     private LogIdentity identity = LogIdentity.NONE;
 
     public LogIdentity getIdentity() {
@@ -108,7 +109,9 @@ private JobIds jobIds = new JobIds(0, List.of());
                                 listLostJobs().stream())
                         .toList(),
                 new TreeMap<>(retiredAttempts),
-                storageMembership, savepoints, erasures);
+                storageMembership,
+                savepoints,
+                erasures);
     }
 
     public ErasureRegistry getErasures() {
@@ -200,7 +203,8 @@ private JobIds jobIds = new JobIds(0, List.of());
                 identity,
                 listLostJobs(),
                 zonesByNode,
-                listDiscardedInstanceIds(), erasures));
+                listDiscardedInstanceIds(),
+                erasures));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
@@ -209,7 +213,7 @@ private JobIds jobIds = new JobIds(0, List.of());
         state.storageMembership = stored.storageMembership();
         state.savepoints = Objects.requireNonNullElse(stored.savepoints(), SavepointRegistry.EMPTY);
         state.erasures = Objects.requireNonNullElse(stored.erasures(), ErasureRegistry.EMPTY);
-state.jobIds = new JobIds(stored.highestJobId(), stored.lostJobs());
+        state.jobIds = new JobIds(stored.highestJobId(), stored.lostJobs());
         state.identity = Objects.requireNonNullElse(stored.identity(), LogIdentity.NONE);
         state.retiredAttempts.putAll(stored.retiredAttempts());
         state.zonesByNode.putAll(stored.zonesByNode());
@@ -271,7 +275,7 @@ state.jobIds = new JobIds(stored.highestJobId(), stored.lostJobs());
             }
             record.retiredAttempts().forEach((name, attempt) -> retiredAttempts.merge(name, attempt, Math::max));
             savepoints = savepoints.mergeRegistry(record.savepoints());
-erasures = erasures.mergeRegistry(Objects.requireNonNullElse(record.erasures(), ErasureRegistry.EMPTY));
+            erasures = erasures.mergeRegistry(Objects.requireNonNullElse(record.erasures(), ErasureRegistry.EMPTY));
             storageMembership = storageMembership.mergeMembership(record.storageMembership());
         }
         identity = identity.mergeIdentity(record.identity());

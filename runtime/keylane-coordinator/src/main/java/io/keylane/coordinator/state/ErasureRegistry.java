@@ -1,9 +1,10 @@
 package io.keylane.coordinator.state;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /**
  * All incomplete erasures and the last complete ones, in the order of their last changes.
  *
@@ -15,14 +16,17 @@ public record ErasureRegistry(long revision, List<StoredErasure> erasures) {
     private static final int MAX_COMPLETE_COUNT = 32;
 
     public Optional<StoredErasure> findErasure(String erasureId) {
-        return erasures.stream().filter(erasure -> erasure.erasureId().equals(erasureId)).findFirst();
+        return erasures.stream()
+                .filter(erasure -> erasure.erasureId().equals(erasureId))
+                .findFirst();
     }
 
     ErasureRegistry putErasure(StoredErasure changed) {
         List<StoredErasure> newErasures = new ArrayList<>(erasures);
         findErasure(changed.erasureId()).ifPresent(newErasures::remove);
         newErasures.add(changed);
-        List<StoredErasure> complete = newErasures.stream().filter(StoredErasure::isComplete).toList();
+        List<StoredErasure> complete =
+                newErasures.stream().filter(StoredErasure::isComplete).toList();
         newErasures.removeAll(complete.subList(0, Math.max(0, complete.size() - MAX_COMPLETE_COUNT)));
         return new ErasureRegistry(revision + 1, List.copyOf(newErasures));
     }
@@ -31,6 +35,9 @@ public record ErasureRegistry(long revision, List<StoredErasure> erasures) {
     ErasureRegistry mergeRegistry(ErasureRegistry backup) {
         return new ErasureRegistry(
                 Math.max(revision, backup.revision) + 1,
-                Stream.concat(erasures.stream(), backup.erasures.stream().filter(erasure -> findErasure(erasure.erasureId()).isEmpty())).toList());
+                Stream.concat(erasures.stream(), backup.erasures.stream().filter(erasure -> findErasure(
+                                        erasure.erasureId())
+                                .isEmpty()))
+                        .toList());
     }
 }

@@ -1,8 +1,9 @@
 package io.keylane.coordinator.state;
 
 import io.keylane.coordinator.admin.SavepointLocation;
-import java.util.List;
 import io.keylane.protocol.CheckpointId;
+import java.util.List;
+
 /**
  * An erasure whose entries were deleted through {@code checkpoint}, and the files that may still hold their bytes. It has no key.
  *
@@ -20,7 +21,8 @@ public record StoredErasure(
         CheckpointId checkpoint,
         long startEpochMillis,
         List<Integer> shards,
-        long purgeEpochMillis, boolean hasUnknownHolders,
+        long purgeEpochMillis,
+        boolean hasUnknownHolders,
         List<String> unreachedNodes,
         List<SavepointLocation> savepoints,
         long completionEpochMillis) {
@@ -33,15 +35,42 @@ public record StoredErasure(
     }
 
     public StoredErasure withUnknownHolders(boolean areUnknown) {
-        return new StoredErasure(erasureId, jobName, jobId, checkpoint, startEpochMillis, shards, purgeEpochMillis, areUnknown, unreachedNodes, savepoints, completionEpochMillis);
+        return new StoredErasure(
+                erasureId,
+                jobName,
+                jobId,
+                checkpoint,
+                startEpochMillis,
+                shards,
+                purgeEpochMillis,
+                areUnknown,
+                unreachedNodes,
+                savepoints,
+                completionEpochMillis);
     }
 
     /** The job's own shards are clean, but naming one makes each node delete its log. */
     public StoredErasure restartPurge() {
-        return new StoredErasure(erasureId, jobName, jobId, checkpoint, startEpochMillis, List.of(0), 0, true, List.of(), List.of(), 0);
+        return new StoredErasure(
+                erasureId, jobName, jobId, checkpoint, startEpochMillis, List.of(0), 0, true, List.of(), List.of(), 0);
     }
 
-    public StoredErasure withProgress(long newPurgeEpochMillis, List<String> newUnreachedNodes, List<SavepointLocation> newSavepoints, long newCompletionEpochMillis) {
-        return new StoredErasure(erasureId, jobName, jobId, checkpoint, startEpochMillis, List.of(), newPurgeEpochMillis, hasUnknownHolders, newUnreachedNodes, newSavepoints, newCompletionEpochMillis);
+    public StoredErasure withProgress(
+            long newPurgeEpochMillis,
+            List<String> newUnreachedNodes,
+            List<SavepointLocation> newSavepoints,
+            long newCompletionEpochMillis) {
+        return new StoredErasure(
+                erasureId,
+                jobName,
+                jobId,
+                checkpoint,
+                startEpochMillis,
+                List.of(),
+                newPurgeEpochMillis,
+                hasUnknownHolders,
+                newUnreachedNodes,
+                newSavepoints,
+                newCompletionEpochMillis);
     }
 }

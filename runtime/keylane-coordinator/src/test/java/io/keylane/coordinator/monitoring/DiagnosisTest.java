@@ -76,7 +76,8 @@ class DiagnosisTest {
                         List.of(),
                         null,
                         List.of(),
-                        List.of(), List.of())
+                        List.of(),
+                        List.of())
                 .withFigures(figures, keys, 0L, List.of());
         var findings = new Findings();
         findings.addFinding(new ProgressDiagnosis(status, checkpointDelay, outputDelay).findHalt());

@@ -50,7 +50,8 @@ public final class ParentFloorTransport implements Transport {
                             scan.toKey(),
                             scan.maxEntryCount(),
                             scan.maxBytes(),
-                            scan.isTail(), scan.search()));
+                            scan.isTail(),
+                            scan.search()));
         } else {
             transport.sendMessage(nodeName, message);
         }

@@ -97,7 +97,9 @@ final class ReadMessageCodec {
                                 reader.readSizedBytes(),
                                 reader.readSizedBytes(),
                                 readInt(reader),
-                                readInt(reader), reader.readByte() != 0, null);
+                                readInt(reader),
+                                reader.readByte() != 0,
+                                null);
                     default -> {
                         long requestId = reader.readVarLong();
                         int flags = reader.readVarInt();

@@ -33,7 +33,7 @@ public enum Role {
     /** The first rule with a supertype of a message applies. */
     private static final List<Rule> RULES = List.of(
             new Rule(Set.of(COORDINATOR, STORAGE), Backup.class),
-new Rule(Set.of(COORDINATOR, ADMIN), EditMessage.PurgeRequest.class),
+            new Rule(Set.of(COORDINATOR, ADMIN), EditMessage.PurgeRequest.class),
             new Rule(Set.of(STORAGE), BackupMessage.BackupAck.class, LookupMessage.LookupResponse.class),
             new Rule(Set.of(COORDINATOR), LookupMessage.JobNotice.class),
             new Rule(Set.of(READER, ADMIN), LookupMessage.class),

@@ -214,7 +214,9 @@ public sealed interface StorageMessage extends Message {
             byte[] toKey,
             int maxEntryCount,
             int maxBytes,
-            boolean isTail, @Nullable KeySearch search) implements StorageMessage {
+            boolean isTail,
+            @Nullable KeySearch search)
+            implements StorageMessage {
         public ScanRequest(
                 Client client,
                 long requestId,
@@ -236,7 +238,8 @@ public sealed interface StorageMessage extends Message {
      * @param mapKeyStateIds the states whose map keys are tested
      * @param filterWords a Bloom filter of the store, for hashes with {@code hashSeed}
      */
-    record KeySearch(CheckpointId changedAfter, int[] keyStateIds, int[] mapKeyStateIds, long hashSeed, long[] filterWords) {}
+    record KeySearch(
+            CheckpointId changedAfter, int[] keyStateIds, int[] mapKeyStateIds, long hashSeed, long[] filterWords) {}
 
     /** A page without deleted entries. It has at least one entry unless {@code isLast} or the status is not OK. */
     record ScanResponse(Client client, long requestId, Status status, byte[] entries, boolean isLast)

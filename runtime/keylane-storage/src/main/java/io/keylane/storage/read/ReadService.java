@@ -136,7 +136,9 @@ public final class ReadService {
 
     private void admitScan(String senderName, ShardAvailability shards, ScanRequest request, long arrivalNanos) {
         JobReplica job = shards.getJob();
-        if (!request.isPinned() && request.search() == null && job.getProgress().isFenced(request.client().attempt())) {
+        if (!request.isPinned()
+                && request.search() == null
+                && job.getProgress().isFenced(request.client().attempt())) {
             context.sendMessage(senderName, Refusals.createRefusal(request, Status.FENCED));
             return;
         }

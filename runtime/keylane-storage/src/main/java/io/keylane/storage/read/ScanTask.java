@@ -1,7 +1,7 @@
 package io.keylane.storage.read;
 
-import io.keylane.protocol.message.StorageMessage.KeySearch;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.message.StorageMessage.KeySearch;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.ScanResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
@@ -83,7 +83,8 @@ final class ScanTask implements ReaderPool.Task {
         } else if (search == null) {
             return context.getStore().scanEntries(shard.getStoreShard(), range, entries);
         }
-        return context.getStore().searchKeys(shard.getStoreShard(), range, search.changedAfter(), new SearchFilter(search), entries);
+        return context.getStore()
+                .searchKeys(shard.getStoreShard(), range, search.changedAfter(), new SearchFilter(search), entries);
     }
 
     private boolean tryReserveCell(int cellBytes) {

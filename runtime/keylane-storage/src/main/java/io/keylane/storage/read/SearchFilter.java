@@ -1,13 +1,14 @@
 package io.keylane.storage.read;
 
+import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.message.StorageMessage.KeySearch;
 import io.keylane.store.StateStore;
 import io.keylane.store.key.KeyHasher;
-import io.keylane.api.serialization.ByteReader;
-import java.util.BitSet;
-import java.util.Arrays;
-import io.keylane.protocol.message.StorageMessage.KeySearch;
 import io.keylane.store.run.BloomFilter;
+import java.util.Arrays;
+import java.util.BitSet;
+
 /** Tests the key and the map key of each entry against the filter of a {@link KeySearch}. Not thread-safe. */
 final class SearchFilter implements StateStore.KeyPredicate {
     private final BitSet keyStateIds = new BitSet();
@@ -32,7 +33,8 @@ final class SearchFilter implements StateStore.KeyPredicate {
         int keyLength = reader.readVarInt();
         int keyOffset = reader.skipBytes(keyLength);
         return (keyStateIds.get(stateId) && mayContainKey(bytes, keyOffset, keyLength))
-                || (mapKeyStateIds.get(stateId) && mayContainKey(bytes, keyOffset + keyLength, reader.getRemainingBytes()));
+                || (mapKeyStateIds.get(stateId)
+                        && mayContainKey(bytes, keyOffset + keyLength, reader.getRemainingBytes()));
     }
 
     private boolean mayContainKey(byte[] bytes, int offset, int length) {

@@ -20,14 +20,18 @@ public final class JobPurges {
 
     private static final class Purge {
         final CheckpointId checkpoint;
-final Set<ShardVersion> shards;
+        final Set<ShardVersion> shards;
         final boolean hasRewritten;
         final CompletableFuture<Boolean> storeResult;
         boolean isAwaitingDeletions;
         boolean areFilesDeleted;
 
-        Purge(CheckpointId checkpoint, Set<ShardVersion> shards, boolean hasRewritten, CompletableFuture<Boolean> storeResult) {
-this.checkpoint = checkpoint;
+        Purge(
+                CheckpointId checkpoint,
+                Set<ShardVersion> shards,
+                boolean hasRewritten,
+                CompletableFuture<Boolean> storeResult) {
+            this.checkpoint = checkpoint;
             this.shards = shards;
             this.hasRewritten = hasRewritten;
             this.storeResult = storeResult;
@@ -112,14 +116,16 @@ this.checkpoint = checkpoint;
                 .filter(Objects::nonNull)
                 .map(shard -> new ShardVersion(shard, shard.isOwned(), shard.getGeneration()))
                 .toList();
-        
+
         Set<ShardVersion> purgedShards = previous != null ? previous.shards : Set.of();
         List<Long> storeShards = shards.stream()
                 .filter(version -> !purgedShards.contains(version))
                 .map(version -> version.shard.getStoreShard())
                 .toList();
         CompletableFuture<Boolean> storeResult = new CompletableFuture<>();
-        purges.put(request.purgeId(), new Purge(request.checkpoint(), Set.copyOf(shards), !storeShards.isEmpty(), storeResult));
+        purges.put(
+                request.purgeId(),
+                new Purge(request.checkpoint(), Set.copyOf(shards), !storeShards.isEmpty(), storeResult));
         // The apply loop first finishes the deletion of shards that have moved away.
         context.runTask(context.getApplyLoop(), () -> purgeStore(context, request, storeShards, storeResult));
         if (!storeShards.isEmpty()) {

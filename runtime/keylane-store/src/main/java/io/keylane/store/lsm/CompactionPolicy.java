@@ -1,11 +1,11 @@
 package io.keylane.store.lsm;
 
-import java.util.Collections;
 import io.keylane.api.state.State;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -108,8 +108,11 @@ final class CompactionPolicy {
 
     /** Runs that cover several partitions, as after an import, are rewritten one by one, and so shrink until partitions replace them. */
     private static void addPartlyExpiredRun(List<RunStatistics> runs, long watermark, List<Choice> choices) {
-        List<Long> expiredBytes = runs.stream().map(run -> run.getMedianExpiry() == State.NO_EXPIRY ? 0 : run.estimateExpiredBytes(watermark)).toList();
-        long totalExpiredBytes = expiredBytes.stream().mapToLong(Long::longValue).sum();
+        List<Long> expiredBytes = runs.stream()
+                .map(run -> run.getMedianExpiry() == State.NO_EXPIRY ? 0 : run.estimateExpiredBytes(watermark))
+                .toList();
+        long totalExpiredBytes =
+                expiredBytes.stream().mapToLong(Long::longValue).sum();
         if (choices.isEmpty() && runs.size() > 1 && totalExpiredBytes > MAX_EXPIRED_FRACTION * sumDataBytes(runs)) {
             int index = expiredBytes.indexOf(Collections.max(expiredBytes));
             choices.add(new Choice(index, index + 1, Purpose.EXPIRY));

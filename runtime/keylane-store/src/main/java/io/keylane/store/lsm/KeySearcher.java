@@ -1,28 +1,38 @@
 package io.keylane.store.lsm;
 
-import io.keylane.store.StateStore;
-import io.keylane.store.key.SortedCursor;
-import io.keylane.store.ScanRange;
-import io.keylane.store.run.Run;
-import io.keylane.store.key.Keys;
-import io.keylane.protocol.format.Entries;
-import io.keylane.store.key.CursorMerger;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.api.serialization.ByteWriter;
-import java.util.Arrays;
 import io.keylane.api.state.State;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.Entries;
+import io.keylane.store.ScanRange;
+import io.keylane.store.StateStore;
+import io.keylane.store.key.CursorMerger;
+import io.keylane.store.key.Keys;
+import io.keylane.store.key.SortedCursor;
+import io.keylane.store.run.Run;
+import java.util.Arrays;
+
 /** Implements {@link StateStore#searchKeys}. */
 final class KeySearcher {
     private KeySearcher() {}
 
     /** The caller is in a read epoch. */
-    static boolean searchKeys(Shard shard, ScanRange range, CheckpointId changedAfter, StateStore.KeyPredicate predicate, ByteWriter entries) {
+    static boolean searchKeys(
+            Shard shard,
+            ScanRange range,
+            CheckpointId changedAfter,
+            StateStore.KeyPredicate predicate,
+            ByteWriter entries) {
         byte[] toKey = range.toKey();
-        CursorMerger merger = new CursorMerger(RangeScanner.openCursors(shard, range.fromKey(), toKey, runs -> selectNewerRuns(runs, changedAfter)));
+        CursorMerger merger = new CursorMerger(
+                RangeScanner.openCursors(shard, range.fromKey(), toKey, runs -> selectNewerRuns(runs, changedAfter)));
         int startSize = entries.getSize();
         int examinedCount = 0;
-        for (SortedCursor entry = merger.findNext(); entry != null && (toKey.length == 0 || entry.compareKeyTo(toKey, 0, toKey.length) < 0); entry = merger.findNext()) {
-            boolean isMatch = entry.isPresent() && predicate.testKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
+        for (SortedCursor entry = merger.findNext();
+                entry != null && (toKey.length == 0 || entry.compareKeyTo(toKey, 0, toKey.length) < 0);
+                entry = merger.findNext()) {
+            boolean isMatch = entry.isPresent()
+                    && predicate.testKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
             if (isMatch) {
                 Entries.writeKey(entries, entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
                 Entries.writeCell(entries, Keys.EMPTY, 0, 0, State.NO_EXPIRY);

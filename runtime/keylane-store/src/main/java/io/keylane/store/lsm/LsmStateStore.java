@@ -1,7 +1,7 @@
 package io.keylane.store.lsm;
 
-import io.keylane.protocol.CheckpointId;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.protocol.message.StorageMessage.Segment;
@@ -391,7 +391,8 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
-    public boolean searchKeys(long shardId, ScanRange range, CheckpointId changedAfter, KeyPredicate predicate, ByteWriter entries) {
+    public boolean searchKeys(
+            long shardId, ScanRange range, CheckpointId changedAfter, KeyPredicate predicate, ByteWriter entries) {
         ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
         try {
             Shard shard = shards.findShard(shardId);

@@ -1,6 +1,5 @@
 package io.keylane.store.lsm;
 
-import java.util.function.UnaryOperator;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.store.ScanRange;
@@ -12,6 +11,7 @@ import io.keylane.store.run.RunCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /** Reads one page of a range from the memtables and runs of a view. */
 final class RangeScanner {

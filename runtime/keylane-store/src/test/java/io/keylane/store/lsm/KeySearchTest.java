@@ -1,26 +1,34 @@
 package io.keylane.store.lsm;
 
+import static io.keylane.store.StoreFixtures.createPosition;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.keylane.store.StoreSizes;
-import io.keylane.store.StoreMemory;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.store.ScanRange;
 import io.keylane.store.StoreFixtures;
-import java.nio.charset.StandardCharsets;
+import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.StoreMemory;
+import io.keylane.store.StoreSizes;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.keylane.store.ScanRange;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import io.keylane.protocol.format.EntryCursor;
-import io.keylane.protocol.CheckpointId;
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.ByteReader;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import static io.keylane.store.StoreFixtures.createPosition;
-import io.keylane.store.StoreFixtures.Segment;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 final class KeySearchTest {
     private final ManualRuntime runtime = new ManualRuntime();
-    private final LsmStateStore store = LsmStateStore.open(new SimulatedStoreDisk(), new StoreMemory(512 << 20, 1 << 20), 1, StoreSizes.DEFAULT, runtime, new SimpleMeterRegistry());
+    private final LsmStateStore store = LsmStateStore.open(
+            new SimulatedStoreDisk(),
+            new StoreMemory(512 << 20, 1 << 20),
+            1,
+            StoreSizes.DEFAULT,
+            runtime,
+            new SimpleMeterRegistry());
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 100})
@@ -28,7 +36,10 @@ final class KeySearchTest {
         flushSegment(1, new Segment().put("a-old!", "v").put("b", "v").put("c-deleted!", "v"));
         flushSegment(2, new Segment());
         flushSegment(3, new Segment().delete("c-deleted!").put("d", "v").put("e-flushed!", "v"));
-        store.applySegment(0, createPosition(4), new Segment().put("f-new!", "v").put("g", "v").encode());
+        store.applySegment(
+                0,
+                createPosition(4),
+                new Segment().put("f-new!", "v").put("g", "v").encode());
 
         assertThat(searchKeys(CheckpointId.INITIAL, pageEntryCount)).containsExactly("a-old!", "e-flushed!", "f-new!");
         assertThat(searchKeys(createPosition(1).checkpoint(), pageEntryCount)).containsExactly("e-flushed!", "f-new!");
@@ -49,10 +60,12 @@ final class KeySearchTest {
         for (boolean isLast = false; !isLast; ) {
             ByteWriter page = new ByteWriter();
             var range = new ScanRange(StoreFixtures.toBytes(fromKey), new byte[0], pageEntryCount, 1 << 20);
-            isLast = store.searchKeys(0, range, changedAfter, (bytes, offset, length) -> bytes[offset + length - 1] == '!', page);
+            isLast = store.searchKeys(
+                    0, range, changedAfter, (bytes, offset, length) -> bytes[offset + length - 1] == '!', page);
             for (ByteReader reader = new ByteReader(page.toByteArray()); reader.getRemainingBytes() > 0; ) {
                 cursor.readEntry(reader);
-                String key = new String(page.getArray(), cursor.getKeyOffset(), cursor.getKeyLength(), StandardCharsets.ISO_8859_1);
+                String key = new String(
+                        page.getArray(), cursor.getKeyOffset(), cursor.getKeyLength(), StandardCharsets.ISO_8859_1);
                 if (cursor.isPresent()) {
                     keys.add(key);
                 }

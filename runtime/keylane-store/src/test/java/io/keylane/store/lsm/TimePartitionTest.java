@@ -1,17 +1,13 @@
 package io.keylane.store.lsm;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.keylane.store.ShardPosition;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.keylane.protocol.CheckpointId;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunSummary;
-import io.keylane.store.ScanRange;
 import io.keylane.store.ShardImport;
+import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
@@ -30,6 +26,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard under steady expiry, in which each epoch adds keys, overwrites one and deletes one. */
 final class TimePartitionTest {

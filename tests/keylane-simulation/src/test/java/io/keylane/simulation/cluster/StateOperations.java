@@ -1,36 +1,34 @@
 package io.keylane.simulation.cluster;
 
-import io.keylane.transfer.editor.ToolReaders;
-import io.keylane.stateclient.PageReader;
-import io.keylane.coordinator.leader.Leader;
-import io.keylane.transfer.editor.ErasureSearch;
-import io.keylane.transfer.editor.ErasedKeys;
-import java.util.function.Consumer;
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.engine.model.Program;
 import io.keylane.engine.output.OutputSuccession;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.testing.SimulatedNode;
-
+import io.keylane.stateclient.PageReader;
 import io.keylane.transfer.editor.EditException;
+import io.keylane.transfer.editor.ErasedKeys;
+import io.keylane.transfer.editor.ErasureSearch;
 import io.keylane.transfer.editor.KeyEraser;
 import io.keylane.transfer.editor.ShardEntries;
 import io.keylane.transfer.editor.StateEditor;
+import io.keylane.transfer.editor.ToolReaders;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -199,7 +197,8 @@ public final class StateOperations {
     private void runErasure(String key) {
         List<byte[]> keys = List.of(key.getBytes(UTF_8));
         long hashSeed = random.nextLong();
-        var target = new ErasedKeys.Target(Program.FIRST_OPERATOR, "", ErasedKeys.KeyDigest.computeDigests(hashSeed, keys));
+        var target =
+                new ErasedKeys.Target(Program.FIRST_OPERATOR, "", ErasedKeys.KeyDigest.computeDigests(hashSeed, keys));
         runRounds(key, new ErasureSearch(new ErasedKeys(hashSeed, List.of(target)), keys), random.nextInt(3));
     }
 
@@ -210,17 +209,22 @@ public final class StateOperations {
         }
         SimulatedNode node = cluster.getSimulation().startNode("tool-" + toolCount++);
         CompletableFuture<PinnedCheckpoint> pinRequest = cluster.callLeader(leader -> leader.pinCheckpoint(job.name));
-        CompletableFuture<Boolean> round = pinRequest.thenComposeAsync(pin -> {
-            runOnLeader(leader -> leader.releasePin(job.name, pin.checkpoint()));
-            PageReader reader = ToolReaders.openReader(node, pin, cluster.getConfiguration().worker().client());
-            return search.runRound(new ErasureSearch.Source(reader, pin.checkpoint(), pin.catalog(), pin.placement()), 0);
-        }, node.getMainLoop());
+        CompletableFuture<Boolean> round = pinRequest.thenComposeAsync(
+                pin -> {
+                    runOnLeader(leader -> leader.releasePin(job.name, pin.checkpoint()));
+                    PageReader reader = ToolReaders.openReader(
+                            node, pin, cluster.getConfiguration().worker().client());
+                    return search.runRound(
+                            new ErasureSearch.Source(reader, pin.checkpoint(), pin.catalog(), pin.placement()), 0);
+                },
+                node.getMainLoop());
         cluster.getSimulation().schedule(TIMEOUT_POLL_COUNT * POLL_NANOS, () -> round.complete(false));
-        var unused = round.whenComplete((isComplete, failure) -> cluster.getSimulation().schedule(random.nextLong(10 * POLL_NANOS), () -> {
-            pinRequest.cancel(false);
-            node.crash();
-            runRounds(key, search, roundCount - 1);
-        }));
+        var unused = round.whenComplete(
+                (isComplete, failure) -> cluster.getSimulation().schedule(random.nextLong(10 * POLL_NANOS), () -> {
+                    pinRequest.cancel(false);
+                    node.crash();
+                    runRounds(key, search, roundCount - 1);
+                }));
     }
 
     /** The purge trims logs early. It never ends if a node is lost, so the run checks only that it does no harm. */
@@ -232,14 +236,16 @@ public final class StateOperations {
                     job.getChecker().expectErasure(grant.attempt(), Program.FIRST_OPERATOR, key);
                     return KeyEraser.eraseKeys(editor, search, grant.catalog(), 0, 1, "")
                             .thenCompose(deletion -> editor.finishEdit(new long[0]))
-                            .thenAccept(checkpoint -> runOnLeader(leader -> leader.getErasures().tryAddErasure(erasureId, job.name, grant.jobId(), checkpoint, new BitSet())));
+                            .thenAccept(checkpoint -> runOnLeader(leader -> leader.getErasures()
+                                    .tryAddErasure(erasureId, job.name, grant.jobId(), checkpoint, new BitSet())));
                 }),
                 () -> runErasure(key),
                 () -> isBusy = false);
     }
 
     private void runOnLeader(Consumer<Leader> action) {
-        var unused = cluster.callLeader(leader -> CompletableFuture.completedFuture(leader).thenAccept(action));
+        var unused = cluster.callLeader(
+                leader -> CompletableFuture.completedFuture(leader).thenAccept(action));
     }
 
     private StateEditor startEditor(@Nullable ImportPlan plan) {

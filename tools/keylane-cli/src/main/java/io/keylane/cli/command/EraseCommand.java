@@ -61,10 +61,16 @@ final class EraseCommand implements Callable<Integer> {
                     "All that a deployment has had, if the command asks for them. The coordinators remember them.")
     List<String> storageNodeNames = new ArrayList<>();
 
-    @Option(names = "--map", paramLabel = "OPERATOR/STATE", description = "A map state that also loses the keys as its map keys; repeatable.")
+    @Option(
+            names = "--map",
+            paramLabel = "OPERATOR/STATE",
+            description = "A map state that also loses the keys as its map keys; repeatable.")
     List<String> mapNames = new ArrayList<>();
 
-    @Option(names = "--no-wait", description = "Returns once neither the job nor a restore has the keys, and rewrites no savepoint. 'keylane status' shows when their last byte is gone.")
+    @Option(
+            names = "--no-wait",
+            description =
+                    "Returns once neither the job nor a restore has the keys, and rewrites no savepoint. 'keylane status' shows when their last byte is gone.")
     boolean returnsEarly;
 
     @Parameters(index = "0", paramLabel = "OPERATOR", description = "The name of a keyed operator.")
@@ -104,7 +110,8 @@ final class EraseCommand implements Callable<Integer> {
             eraser.eraseKeys(operator, mapNames, keys, savepoints, !returnsEarly, System.out::println);
         });
         if (returnsEarly) {
-            System.out.println("The keys are deleted. Files still hold them until 'keylane status' shows that the last byte is gone.");
+            System.out.println(
+                    "The keys are deleted. Files still hold them until 'keylane status' shows that the last byte is gone.");
             return 0;
         }
         System.out.println("No storage node's files hold the erased entries any more, nor do the job's savepoints.");

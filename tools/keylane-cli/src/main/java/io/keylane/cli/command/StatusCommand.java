@@ -1,9 +1,8 @@
 package io.keylane.cli.command;
 
-import org.jspecify.annotations.Nullable;
-import io.keylane.coordinator.admin.ErasureStatus;
 import io.keylane.admin.ClusterClient;
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.ErasureStatus;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,7 +65,7 @@ public final class StatusCommand implements Callable<Integer> {
                         .map(StorageNodeStatus::scrub)
                         .toList()));
         printErasures(status.erasures());
-Failure failure = status.failure();
+        Failure failure = status.failure();
         if (failure != null) {
             printField("Failure", failure.message());
             printField("  operator", failure.operator());
@@ -141,9 +141,13 @@ Failure failure = status.failure();
             ErasureStatus erasure = erasures.get(index);
             Long purgeMillis = erasure.purgeEpochMillis();
             Long completionMillis = erasure.completionEpochMillis();
-            String start = "deleted %s at checkpoint %s".formatted(formatTime(erasure.startEpochMillis()), erasure.checkpoint());
+            String start = "deleted %s at checkpoint %s"
+                    .formatted(formatTime(erasure.startEpochMillis()), erasure.checkpoint());
             if (completionMillis == null) {
-                printField("Erasure", start + (purgeMillis == null ? "" : ", storage nodes purged " + formatTime(purgeMillis)) + ", waiting for " + erasure.waitReason());
+                printField(
+                        "Erasure",
+                        start + (purgeMillis == null ? "" : ", storage nodes purged " + formatTime(purgeMillis))
+                                + ", waiting for " + erasure.waitReason());
             } else if (index == erasures.size() - 1) {
                 printField("Erasure", start + ", last byte gone " + formatTime(completionMillis));
             }
@@ -162,9 +166,7 @@ Failure failure = status.failure();
                 .toList();
         return "%s, %d shards compared, %d replicas repaired%s"
                 .formatted(
-                        passEndMillis == 0
-                                ? "no complete pass yet"
-                                : "last complete pass " + formatTime(passEndMillis),
+                        passEndMillis == 0 ? "no complete pass yet" : "last complete pass " + formatTime(passEndMillis),
                         reports.stream()
                                 .mapToLong(ScrubReport::comparedShardCount)
                                 .sum(),

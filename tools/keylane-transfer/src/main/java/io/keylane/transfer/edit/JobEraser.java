@@ -1,33 +1,29 @@
 package io.keylane.transfer.edit;
 
-import io.keylane.transfer.session.ToolSession;
-import io.keylane.transfer.editor.ToolReaders;
-import io.keylane.node.StartupException;
-import java.util.Set;
-import io.keylane.admin.ProgressReporter;
-import io.keylane.admin.Polling;
-import io.keylane.transfer.state.PinnedScan;
-import io.keylane.protocol.PinnedCheckpoint;
-import io.keylane.stateclient.PageReader;
-import java.util.List;
-import io.keylane.transfer.editor.KeyEraser;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import io.keylane.transfer.editor.ErasureSearch;
-import io.keylane.transfer.editor.ErasedKeys;
-import java.time.Duration;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.Collections;
 import io.keylane.admin.ClusterClient;
-import io.keylane.stateclient.ClientSettings;
+import io.keylane.admin.Polling;
+import io.keylane.admin.ProgressReporter;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
-import java.util.BitSet;
-import java.util.Arrays;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.stateclient.ClientSettings;
+import io.keylane.stateclient.PageReader;
+import io.keylane.transfer.editor.ErasedKeys;
+import io.keylane.transfer.editor.ErasureSearch;
+import io.keylane.transfer.editor.KeyEraser;
+import io.keylane.transfer.editor.ToolReaders;
+import io.keylane.transfer.session.ToolSession;
+import io.keylane.transfer.state.PinnedScan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /** Deletes the entries of keys from a job. It pauses the job once per batch of the {@link KeyEraser}, after the search. */
 final class JobEraser {
     private static final Duration MIN_EDIT_TIMEOUT = Duration.ofMinutes(2);
-    
 
     /** The round within the pause takes less than the one before it. */
     private static final Duration SHORT_ROUND_DURATION = Duration.ofMillis(300);
@@ -46,7 +42,13 @@ final class JobEraser {
     private final int keyCount;
     private final ErasureSearch search;
 
-    JobEraser(ClusterClient client, String jobName, int jobId, ErasedKeys keys, List<byte[]> operatorKeys, Duration timeout) {
+    JobEraser(
+            ClusterClient client,
+            String jobName,
+            int jobId,
+            ErasedKeys keys,
+            List<byte[]> operatorKeys,
+            Duration timeout) {
         this.client = client;
         this.jobName = jobName;
         this.jobId = jobId;
@@ -93,7 +95,8 @@ final class JobEraser {
         ProgressReporter progress = new ProgressReporter("Searching");
         try (ToolSession session = new ToolSession(client.getAccess())) {
             PageReader reader = ToolReaders.openReader(session.getEnvironment(), checkpoint, ClientSettings.DEFAULT);
-            var source = new ErasureSearch.Source(reader, checkpoint.checkpoint(), checkpoint.catalog(), checkpoint.placement());
+            var source = new ErasureSearch.Source(
+                    reader, checkpoint.checkpoint(), checkpoint.catalog(), checkpoint.placement());
             session.awaitSearch(session.submitStep(() -> search.runRound(source, startIndex)), search, progress);
         }
     }
@@ -103,8 +106,10 @@ final class JobEraser {
         return ToolSession.runEdit(client, jobName, timeout, progress, (session, editor, grant) -> {
             requireSameJob(grant.jobId());
             return session.awaitStep(
-                    session.submitStep(() -> KeyEraser.eraseKeys(editor, search, grant.catalog(), startIndex, endIndex, "")
-                            .thenCompose(deletion -> editor.finishEdit(new long[0]).thenApply(checkpoint -> deletion))),
+                    session.submitStep(
+                            () -> KeyEraser.eraseKeys(editor, search, grant.catalog(), startIndex, endIndex, "")
+                                    .thenCompose(deletion ->
+                                            editor.finishEdit(new long[0]).thenApply(checkpoint -> deletion))),
                     Collections.max(List.of(MIN_EDIT_TIMEOUT, timeout)),
                     editor::getWaitReason,
                     progress);
@@ -114,7 +119,9 @@ final class JobEraser {
     /** @throws StartupException if another job has taken the name, and so may have the keys again */
     void requireSameJob(int currentJobId) {
         if (currentJobId != jobId) {
-            throw new StartupException("job='%s' was replaced or deleted during the erasure, so the keys may remain: repeat the command".formatted(jobName));
+            throw new StartupException(
+                    "job='%s' was replaced or deleted during the erasure, so the keys may remain: repeat the command"
+                            .formatted(jobName));
         }
     }
 }

@@ -1,15 +1,14 @@
 package io.keylane.transfer.edit;
 
-import io.keylane.coordinator.leader.edit.DiskPurge;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.ErasureScope;
+import io.keylane.coordinator.leader.edit.DiskPurge;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.PinnedCheckpoint;
-
 import io.keylane.transfer.session.ToolSession;
 import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
@@ -68,7 +67,7 @@ public final class NodeWiper {
                     List.of(),
                     deletedJobIds);
             session.getEnvironment().getTransport().registerEndpoint(node);
-session.getEnvironment().getTransport().setHandler(purge);
+            session.getEnvironment().getTransport().setHandler(purge);
             session.awaitStep(
                     session.submitStep(purge::startPurge),
                     TIMEOUT,

@@ -1,36 +1,42 @@
 package io.keylane.transfer.edit;
 
-import java.util.ArrayList;
-import io.keylane.node.StartupException;
-import java.util.Set;
-import io.keylane.coordinator.admin.SavepointLocation;
-import io.keylane.transfer.savepoint.SavepointEraser;
-import io.keylane.transfer.savepoint.SavepointAddress;
-import io.keylane.transfer.savepoint.SavepointAccess;
-import io.keylane.transfer.savepoint.RegisteredSavepoints;
-import java.util.function.Predicate;
-import io.keylane.storage.object.ObjectStoreException;
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.io.IOException;
-import java.util.HashSet;
-import java.time.Duration;
-import java.util.function.Consumer;
 import io.keylane.admin.ClusterClient;
+import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.node.StartupException;
+import io.keylane.storage.object.ObjectStoreException;
+import io.keylane.transfer.savepoint.RegisteredSavepoints;
+import io.keylane.transfer.savepoint.SavepointAccess;
+import io.keylane.transfer.savepoint.SavepointAddress;
+import io.keylane.transfer.savepoint.SavepointEraser;
 import io.keylane.transfer.state.ErasureRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
 /**
  * Applies one erasure to the job's registered savepoints and to {@code namedSavepoints}.
  *
  * @param isFromOtherPath selects the savepoints from before a copy or move of the cluster, which its original may need unchanged
  */
-record SavepointErasures(ClusterClient client, String jobName, ErasureRequest request, Set<SavepointAddress> namedSavepoints, SavepointAccess savepointAccess, Predicate<SavepointLocation> isFromOtherPath, Duration lockTimeout) {
+record SavepointErasures(
+        ClusterClient client,
+        String jobName,
+        ErasureRequest request,
+        Set<SavepointAddress> namedSavepoints,
+        SavepointAccess savepointAccess,
+        Predicate<SavepointLocation> isFromOtherPath,
+        Duration lockTimeout) {
     /** Returns the indexes of the keys that had an entry, and adds what it could not reach to {@code failures}. See {@link SavepointEraser#eraseKeys}. */
-Set<Integer> eraseKeys(boolean isDeferred, Consumer<String> output,
-            List<String> failures)
-            throws IOException {
+    Set<Integer> eraseKeys(boolean isDeferred, Consumer<String> output, List<String> failures) throws IOException {
         Set<SavepointAddress> addresses = new LinkedHashSet<>(namedSavepoints);
         List<SavepointLocation> reachedLocations = new ArrayList<>();
-Set<String> unreachedSavepoints = new LinkedHashSet<>();
+        Set<String> unreachedSavepoints = new LinkedHashSet<>();
         Set<SavepointAddress> sharedSavepoints = new LinkedHashSet<>();
         for (SavepointLocation location : client.listSavepoints(jobName)) {
             if (location.equals(SavepointLocation.UNLISTED)) {
@@ -47,9 +53,9 @@ Set<String> unreachedSavepoints = new LinkedHashSet<>();
                 failure = ObjectStoreException.describeFailure(exception);
             }
             if (failure == null && RegisteredSavepoints.isRegisteredStorage(location, savepointAccess)) {
-reachedLocations.add(location);
-}
-if (failure == null && isFromOtherPath.test(location)) {
+                reachedLocations.add(location);
+            }
+            if (failure == null && isFromOtherPath.test(location)) {
                 sharedSavepoints.add(new SavepointAddress(location.path()));
             } else if (failure == null) {
                 addresses.add(new SavepointAddress(location.path()));
@@ -72,12 +78,18 @@ if (failure == null && isFromOtherPath.test(location)) {
         Set<Integer> allMatchedIndexes = new HashSet<>();
         for (SavepointAddress address : addresses) {
             try {
-                SavepointEraser.Rewrite rewrite = SavepointEraser.eraseKeys(address.openStorage(savepointAccess), request, isDeferred, lockTimeout);
+                SavepointEraser.Rewrite rewrite = SavepointEraser.eraseKeys(
+                        address.openStorage(savepointAccess), request, isDeferred, lockTimeout);
                 allMatchedIndexes.addAll(rewrite.matchedIndexes());
                 reachedLocations.stream()
                         .filter(location -> location.path().equals(address.text()))
-                        .forEach(location -> rewrite.erasureIds().forEach(erasureId -> client.recordRewrite(erasureId, location)));
-                output.accept(isDeferred ? "A restore of %s will omit the keys.".formatted(address) : "Erased %d keys from %s.".formatted(rewrite.matchedIndexes().size(), address));
+                        .forEach(location ->
+                                rewrite.erasureIds().forEach(erasureId -> client.recordRewrite(erasureId, location)));
+                output.accept(
+                        isDeferred
+                                ? "A restore of %s will omit the keys.".formatted(address)
+                                : "Erased %d keys from %s."
+                                        .formatted(rewrite.matchedIndexes().size(), address));
             } catch (IOException | StartupException exception) {
                 unreachedSavepoints.add("%s (%s)".formatted(address, ObjectStoreException.describeFailure(exception)));
             }
@@ -89,5 +101,4 @@ if (failure == null && isFromOtherPath.test(location)) {
         }
         return allMatchedIndexes;
     }
-
 }

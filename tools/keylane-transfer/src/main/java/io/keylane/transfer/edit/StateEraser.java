@@ -1,41 +1,35 @@
 package io.keylane.transfer.edit;
 
-import java.util.UUID;
-import io.keylane.protocol.StateSchema;
-import java.security.SecureRandom;
-import io.keylane.protocol.PinnedCheckpoint;
-import io.keylane.coordinator.admin.ErasureStatus;
-import io.keylane.transfer.editor.ErasedKeys;
-import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.ErasureScope;
+import io.keylane.coordinator.admin.ErasureStatus;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
-import io.keylane.storage.object.ObjectStoreException;
-import io.keylane.transfer.editor.KeyEraser;
-import io.keylane.transfer.savepoint.RegisteredSavepoints;
+import io.keylane.protocol.StateSchema;
+import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.transfer.savepoint.SavepointAccess;
 import io.keylane.transfer.savepoint.SavepointAddress;
-import io.keylane.transfer.savepoint.SavepointEraser;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointStorage;
-import io.keylane.transfer.session.ToolSession;
+import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.transfer.state.PinnedScan;
 import io.keylane.transfer.state.StateFormat;
 import io.keylane.transfer.state.ValueJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -86,14 +80,29 @@ public final class StateEraser {
      * @param mapNames see {@link ErasureRequest}
      * @param waitsForLastByte if false, it neither waits for the storage nodes nor rewrites a savepoint
      */
-    public void eraseKeys(String operator, List<String> mapNames, List<KeyArgument> arguments, List<SavepointAddress> savepoints, boolean waitsForLastByte, Consumer<String> output) throws IOException {
+    public void eraseKeys(
+            String operator,
+            List<String> mapNames,
+            List<KeyArgument> arguments,
+            List<SavepointAddress> savepoints,
+            boolean waitsForLastByte,
+            Consumer<String> output)
+            throws IOException {
         // A wrong argument must not interrupt the job.
-        var request = new ErasureRequest(UUID.randomUUID().toString(), graph, operator, mapNames, format -> serializeKeys(arguments, format));
+        var request = new ErasureRequest(
+                UUID.randomUUID().toString(), graph, operator, mapNames, format -> serializeKeys(arguments, format));
         PinnedCheckpoint checkpoint = PinnedScan.describeCheckpoint(client);
         StateCatalog catalog = checkNames(request, checkpoint.catalog());
         List<byte[]> keys = request.serializeKeys(catalog);
         ErasedKeys erasedKeys = request.hashKeys(catalog, new SecureRandom().nextLong());
-        var savepointErasures = new SavepointErasures(client, jobName, request, checkSavepoints(request, savepoints), savepointAccess, isFromOtherPath, purgeTimeout);
+        var savepointErasures = new SavepointErasures(
+                client,
+                jobName,
+                request,
+                checkSavepoints(request, savepoints),
+                savepointAccess,
+                isFromOtherPath,
+                purgeTimeout);
         if (hasUnfinishedImport()) {
             throw new StartupException(
                     ("Nothing was erased: an unfinished import or restore of job='%s' may hold the keys too."
@@ -102,7 +111,12 @@ public final class StateEraser {
         }
         var jobEraser = new JobEraser(client, jobName, checkpoint.jobId(), erasedKeys, keys, purgeTimeout);
         JobEraser.Result result = jobEraser.eraseKeys(checkpoint, output);
-        client.addErasure(request.erasureId(), jobName, checkpoint.jobId(), result.lastCommit(), erasedKeys.listShards(keys, checkpoint.placement().getShardCount()));
+        client.addErasure(
+                request.erasureId(),
+                jobName,
+                checkpoint.jobId(),
+                result.lastCommit(),
+                erasedKeys.listShards(keys, checkpoint.placement().getShardCount()));
         List<String> failures = new ArrayList<>();
         Set<Integer> matchedIndexes = new HashSet<>(result.matchedIndexes());
         matchedIndexes.addAll(savepointErasures.eraseKeys(true, output, failures));
@@ -118,14 +132,22 @@ public final class StateEraser {
                     "an import or restore that began during the erasure. Finish or discard it, and repeat the command");
         }
         ErasureScope scope = client.describeErasureScope(jobName);
-jobEraser.requireSameJob(scope.jobId());
-failures.addAll(describeUnreachedData(scope, removedNodeNames));
+        jobEraser.requireSameJob(scope.jobId());
+        failures.addAll(describeUnreachedData(scope, removedNodeNames));
         if (!failures.isEmpty()) {
             throw new StartupException("The keys are erased from the job, but may remain in "
                     + String.join(".%nThey may also remain in ".formatted(), failures));
         }
-        Set<ByteBuffer> matchedKeys = matchedIndexes.stream().map(index -> ByteBuffer.wrap(keys.get(index))).collect(Collectors.toSet());
-        requireNoMismatch(operator, IntStream.range(0, keys.size()).filter(index -> !matchedKeys.contains(ByteBuffer.wrap(keys.get(index)))).mapToObj(arguments::get).toList(), waitsForLastByte);
+        Set<ByteBuffer> matchedKeys = matchedIndexes.stream()
+                .map(index -> ByteBuffer.wrap(keys.get(index)))
+                .collect(Collectors.toSet());
+        requireNoMismatch(
+                operator,
+                IntStream.range(0, keys.size())
+                        .filter(index -> !matchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
+                        .mapToObj(arguments::get)
+                        .toList(),
+                waitsForLastByte);
     }
 
     /** Returns {@code stored} with the states that the job adds. */
@@ -142,7 +164,8 @@ failures.addAll(describeUnreachedData(scope, removedNodeNames));
     }
 
     /** Returns the canonical addresses. */
-    private Set<SavepointAddress> checkSavepoints(ErasureRequest request, List<SavepointAddress> savepoints) throws IOException {
+    private Set<SavepointAddress> checkSavepoints(ErasureRequest request, List<SavepointAddress> savepoints)
+            throws IOException {
         Set<SavepointAddress> addresses = new LinkedHashSet<>();
         for (SavepointAddress savepoint : savepoints) {
             SavepointStorage storage = savepoint.openStorage(savepointAccess);
@@ -160,12 +183,16 @@ failures.addAll(describeUnreachedData(scope, removedNodeNames));
             ErasureStatus status = client.getStatus().erasures().stream()
                     .filter(erasure -> erasure.erasureId().equals(erasureId))
                     .findFirst()
-                    .orElseThrow(() -> new StartupException("The coordinators no longer know the erasure, so files may still hold the keys: repeat the command"));
+                    .orElseThrow(
+                            () -> new StartupException(
+                                    "The coordinators no longer know the erasure, so files may still hold the keys: repeat the command"));
             if (status.purgeEpochMillis() != null) {
                 return status.unreachedNodes();
             } else if (System.nanoTime() - startNanos >= purgeTimeout.toNanos()) {
-                throw new StartupException(("Waited %d s for %s. Their disks may still hold the keys. The purge continues, and 'keylane status' shows it."
-                                + " Repeat the command to rewrite the savepoints").formatted(purgeTimeout.toSeconds(), status.waitReason()));
+                throw new StartupException(
+                        ("Waited %d s for %s. Their disks may still hold the keys. The purge continues, and 'keylane status' shows it."
+                                        + " Repeat the command to rewrite the savepoints")
+                                .formatted(purgeTimeout.toSeconds(), status.waitReason()));
             }
             progress.recordWait(status.waitReason());
             Polling.sleepFor(STATUS_INTERVAL);
@@ -220,9 +247,10 @@ failures.addAll(describeUnreachedData(scope, removedNodeNames));
                             Collectors.joining(", ", "", unmatched.size() > MAX_REPORTED_KEY_COUNT ? " and more" : ""));
             throw new StartupException(
                     ("%d of the keys matched nothing in operator='%s': %s. They are misspelled, or were erased before."
-                                    + (isComplete ? " The erasure of all other keys is complete, and no file holds an earlier entry of these" : " All other keys are deleted, and the purge covers these too"))
+                                    + (isComplete
+                                            ? " The erasure of all other keys is complete, and no file holds an earlier entry of these"
+                                            : " All other keys are deleted, and the purge covers these too"))
                             .formatted(unmatched.size(), operator, locations));
         }
     }
-
 }

@@ -1,13 +1,14 @@
 package io.keylane.transfer.editor;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import io.keylane.protocol.format.KeyGroups;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import io.keylane.protocol.StateSchema;
-import java.util.List;
+import io.keylane.protocol.format.KeyGroups;
 import io.keylane.store.key.KeyHasher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Identifies the keys of an erasure by hashes of 128 bits.
  *
@@ -17,14 +18,17 @@ public record ErasedKeys(long hashSeed, List<Target> targets) {
     /** The keys of {@code operator}, or the map keys of its {@code mapState} if that is not empty. */
     public record Target(String operator, String mapState, List<KeyDigest> digests) {
         boolean includesState(StateSchema schema) {
-            return schema.operator().equals(operator) && (mapState.isEmpty() || schema.state().equals(mapState));
+            return schema.operator().equals(operator)
+                    && (mapState.isEmpty() || schema.state().equals(mapState));
         }
     }
 
     /** Storage nodes filter by {@code filterHash} alone. */
     public record KeyDigest(long filterHash, long secondHash) {
         public static KeyDigest computeDigest(long hashSeed, byte[] key) {
-            return new KeyDigest(new KeyHasher(hashSeed).hashKey(key, 0, key.length), new KeyHasher(~hashSeed).hashKey(key, 0, key.length));
+            return new KeyDigest(
+                    new KeyHasher(hashSeed).hashKey(key, 0, key.length),
+                    new KeyHasher(~hashSeed).hashKey(key, 0, key.length));
         }
 
         public static List<KeyDigest> computeDigests(long hashSeed, List<byte[]> keys) {
@@ -38,13 +42,17 @@ public record ErasedKeys(long hashSeed, List<Target> targets) {
 
     /** Returns the shards that may have, or have had, an entry of {@code operatorKeys}. Without those, it returns all. */
     public int[] listShards(List<byte[]> operatorKeys, int shardCount) {
-        return operatorKeys.isEmpty() || targets.stream().anyMatch(target -> !target.mapState().isEmpty())
+        return operatorKeys.isEmpty()
+                        || targets.stream()
+                                .anyMatch(target -> !target.mapState().isEmpty())
                 ? IntStream.range(0, shardCount).toArray()
                 : streamKeyGroups(operatorKeys, shardCount).toArray();
     }
 
     static IntStream streamKeyGroups(List<byte[]> operatorKeys, int shardCount) {
-        return operatorKeys.stream().mapToInt(key -> KeyGroups.getKeyGroup(key, shardCount)).distinct();
+        return operatorKeys.stream()
+                .mapToInt(key -> KeyGroups.getKeyGroup(key, shardCount))
+                .distinct();
     }
 
     /** Returns the keys of both, if {@code other} has the same seed and targets. */
@@ -54,12 +62,18 @@ public record ErasedKeys(long hashSeed, List<Target> targets) {
         }
         List<Target> joined = new ArrayList<>();
         for (Target target : targets) {
-            joined.add(new Target(target.operator, target.mapState, Stream.concat(target.digests.stream(), other.targets.get(joined.size()).digests.stream()).toList()));
+            joined.add(new Target(
+                    target.operator,
+                    target.mapState,
+                    Stream.concat(target.digests.stream(), other.targets.get(joined.size()).digests.stream())
+                            .toList()));
         }
         return Optional.of(new ErasedKeys(hashSeed, joined));
     }
 
     private List<List<String>> listTargetNames() {
-        return targets.stream().map(target -> List.of(target.operator, target.mapState)).toList();
+        return targets.stream()
+                .map(target -> List.of(target.operator, target.mapState))
+                .toList();
     }
 }

@@ -1,26 +1,27 @@
 package io.keylane.transfer.editor;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import io.keylane.protocol.StateSchema;
-import io.keylane.protocol.StateCatalog;
-import io.keylane.protocol.Placement;
-import io.keylane.stateclient.PageReader;
-import java.util.List;
-import io.keylane.protocol.format.KeyGroups;
-import java.util.stream.IntStream;
-import io.keylane.protocol.format.EntryCursor;
-import java.util.concurrent.CompletableFuture;
-import java.util.Collections;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.api.serialization.ByteReader;
-import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Arrays;
-import java.util.ArrayList;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.message.StorageMessage.KeySearch;
+import io.keylane.stateclient.PageReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Finds the entries of erased keys while the job runs. Timers and map keys have no index, so the first round has the storage
  * nodes read them all. Each later round reads only the changes since the start of the previous one. A round during which
@@ -56,10 +57,9 @@ public final class ErasureSearch {
     public ErasureSearch(ErasedKeys keys, List<byte[]> operatorKeys) {
         this.keys = keys;
         this.operatorKeys = operatorKeys;
-        entriesByKeyIndex = Stream.generate(FoundEntries::new).limit(keys.countKeys()).toList();
+        entriesByKeyIndex =
+                Stream.generate(FoundEntries::new).limit(keys.countKeys()).toList();
     }
-
-    
 
     /** Runs a round for the keys from {@code startIndex} on. The earlier ones must have been erased. */
     public CompletableFuture<Boolean> runRound(Source source, int startIndex) {
@@ -79,29 +79,38 @@ public final class ErasureSearch {
         KeySearch search = matcher.createSearch(searchedCheckpoint);
         int shardCount = source.placement().getShardCount();
         List<byte[]> searchedKeys = operatorKeys.isEmpty() ? operatorKeys : operatorKeys.subList(startIndex, endIndex);
-int nodeCount = isJobPaused ? MAX_OPEN_RANGE_COUNT : source.placement().nodes().size();
+        int nodeCount =
+                isJobPaused ? MAX_OPEN_RANGE_COUNT : source.placement().nodes().size();
         if (isFirstRound()) {
             // An interrupted first round starts again.
             entriesByKeyIndex.subList(startIndex, endIndex).forEach(FoundEntries::clearKeys);
         }
         if (!isFirstRound() || operatorKeys.isEmpty()) {
-            Stream<Query> shardQueries = Arrays.stream(keys.listShards(searchedKeys, shardCount)).mapToObj(shard -> new Query(ShardRange.ofShard(shard), search));
+            Stream<Query> shardQueries = Arrays.stream(keys.listShards(searchedKeys, shardCount))
+                    .mapToObj(shard -> new Query(ShardRange.ofShard(shard), search));
             return new Scan(source, matcher, shardQueries, OPEN_SMALL_RANGES_PER_NODE * nodeCount).openRanges();
         }
-        Stream<ShardRange> timerRanges = ErasedKeys.streamKeyGroups(searchedKeys, shardCount).boxed().flatMap(shard -> ShardRange.listTimerRanges(shard).stream());
-        Stream<ShardRange> mapRanges = Arrays.stream(search.mapKeyStateIds()).boxed()
-                .flatMap(stateId -> IntStream.range(0, shardCount).mapToObj(shard -> ShardRange.ofAllKeys(shard, stateId)));
+        Stream<ShardRange> timerRanges = ErasedKeys.streamKeyGroups(searchedKeys, shardCount)
+                .boxed()
+                .flatMap(shard -> ShardRange.listTimerRanges(shard).stream());
+        Stream<ShardRange> mapRanges = Arrays.stream(search.mapKeyStateIds())
+                .boxed()
+                .flatMap(stateId ->
+                        IntStream.range(0, shardCount).mapToObj(shard -> ShardRange.ofAllKeys(shard, stateId)));
         Stream<Query> largeQueries = Stream.concat(timerRanges, mapRanges).map(range -> new Query(range, search));
-        Stream<Query> keyQueries = IntStream.range(startIndex, endIndex).boxed().flatMap(index -> listKeyQueries(source, index));
+        Stream<Query> keyQueries =
+                IntStream.range(startIndex, endIndex).boxed().flatMap(index -> listKeyQueries(source, index));
         return new Scan(source, matcher, largeQueries, OPEN_LARGE_RANGES_PER_NODE * nodeCount)
                 .openRanges()
-                .thenCompose(isComplete -> new Scan(source, matcher, keyQueries, OPEN_SMALL_RANGES_PER_NODE * nodeCount).openRanges());
+                .thenCompose(isComplete ->
+                        new Scan(source, matcher, keyQueries, OPEN_SMALL_RANGES_PER_NODE * nodeCount).openRanges());
     }
 
     private Stream<Query> listKeyQueries(Source source, int keyIndex) {
         byte[] key = operatorKeys.get(keyIndex);
         int shard = KeyGroups.getKeyGroup(key, source.placement().getShardCount());
-        KeySearch search = new KeyMatcher(keys, source.catalog(), keyIndex, keyIndex + 1).createSearch(searchedCheckpoint);
+        KeySearch search =
+                new KeyMatcher(keys, source.catalog(), keyIndex, keyIndex + 1).createSearch(searchedCheckpoint);
         return Arrays.stream(search.keyStateIds())
                 .filter(stateId -> source.catalog().schemas().get(stateId).kind() != StateSchema.Kind.TIMERS)
                 .mapToObj(stateId -> new Query(ShardRange.ofState(shard, stateId, key), search));
@@ -163,16 +172,24 @@ int nodeCount = isJobPaused ? MAX_OPEN_RANGE_COUNT : source.placement().nodes().
         }
 
         private void requestPage(ShardRange range, KeySearch search) {
-            source.reader().searchKeys(range.shard(), source.floor(), range.fromKey(), range.toKey(), EXAMINED_ENTRIES_PER_PAGE, search, (page, isLast) -> {
-                pageCount.incrementAndGet();
-                addMatches(range.shard(), page);
-                if (isLast) {
-                    finishedFraction = (double) ++finishedCount / queries.size();
-                    var unused = openRanges();
-                } else {
-                    requestPage(range.continueAfter(page), search);
-                }
-            });
+            source.reader()
+                    .searchKeys(
+                            range.shard(),
+                            source.floor(),
+                            range.fromKey(),
+                            range.toKey(),
+                            EXAMINED_ENTRIES_PER_PAGE,
+                            search,
+                            (page, isLast) -> {
+                                pageCount.incrementAndGet();
+                                addMatches(range.shard(), page);
+                                if (isLast) {
+                                    finishedFraction = (double) ++finishedCount / queries.size();
+                                    var unused = openRanges();
+                                } else {
+                                    requestPage(range.continueAfter(page), search);
+                                }
+                            });
         }
 
         private void addMatches(int shard, byte[] page) {

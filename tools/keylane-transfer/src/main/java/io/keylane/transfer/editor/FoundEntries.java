@@ -1,11 +1,12 @@
 package io.keylane.transfer.editor;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
+
 /** The storage keys that an {@link ErasureSearch} has found for one erased key. Not thread-safe. */
 final class FoundEntries {
     /** The first round finds nearly all, and each once: shard, key length, key. */
@@ -32,7 +33,8 @@ final class FoundEntries {
 
     /** Passes each distinct storage key with its shard to {@code consumer}. */
     void forEachKey(ObjIntConsumer<byte[]> consumer) {
-        for (var reader = new ByteReader(firstRoundKeys.getArray(), 0, firstRoundKeys.getSize()); reader.getRemainingBytes() > 0; ) {
+        for (var reader = new ByteReader(firstRoundKeys.getArray(), 0, firstRoundKeys.getSize());
+                reader.getRemainingBytes() > 0; ) {
             int shard = reader.readVarInt();
             byte[] storageKey = reader.readSizedBytes();
             if (!shardsByLaterKey.isEmpty()) {

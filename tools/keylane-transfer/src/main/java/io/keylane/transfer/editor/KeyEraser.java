@@ -1,11 +1,12 @@
 package io.keylane.transfer.editor;
 
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.StateCatalog;
-import java.util.stream.IntStream;
 import io.keylane.protocol.format.Entries;
 import java.util.concurrent.CompletableFuture;
-import io.keylane.protocol.CheckpointId;
-import io.keylane.api.serialization.ByteWriter;
+import java.util.stream.IntStream;
+
 /**
  * Deletes all entries of a batch of keys in one checkpoint. The size of a batch bounds the pause of the job.
  *
@@ -40,12 +41,22 @@ public final class KeyEraser {
     }
 
     /** Erases the keys {@code [startIndex, endIndex)} of {@code search}. The caller then finishes the edit. */
-    public static CompletableFuture<Deletion> eraseKeys(StateEditor editor, ErasureSearch search, StateCatalog catalog, int startIndex, int endIndex, String progress) {
-        CompletableFuture<Deletion> result = search.runFinalRound(editor.createSearchSource(catalog), startIndex, endIndex).thenCompose(isComplete -> {
-            KeyEraser eraser = new KeyEraser(editor);
-            IntStream.range(startIndex, endIndex).forEach(index -> search.getEntries(index).forEachKey(eraser::addTombstone));
-            return editor.writeEpoch(eraser.tombstones.takeEntries(), progress).thenApply(checkpoint -> new Deletion(checkpoint, eraser.entryCount));
-        });
+    public static CompletableFuture<Deletion> eraseKeys(
+            StateEditor editor,
+            ErasureSearch search,
+            StateCatalog catalog,
+            int startIndex,
+            int endIndex,
+            String progress) {
+        CompletableFuture<Deletion> result = search.runFinalRound(
+                        editor.createSearchSource(catalog), startIndex, endIndex)
+                .thenCompose(isComplete -> {
+                    KeyEraser eraser = new KeyEraser(editor);
+                    IntStream.range(startIndex, endIndex)
+                            .forEach(index -> search.getEntries(index).forEachKey(eraser::addTombstone));
+                    return editor.writeEpoch(eraser.tombstones.takeEntries(), progress)
+                            .thenApply(checkpoint -> new Deletion(checkpoint, eraser.entryCount));
+                });
         editor.propagateFailure(result);
         return result;
     }

@@ -1,22 +1,23 @@
 package io.keylane.transfer.editor;
 
-import java.util.TreeMap;
-import io.keylane.protocol.format.StorageKeys;
-import io.keylane.protocol.StateCatalog;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.IntStream;
-import java.util.HashMap;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.StorageMessage.KeySearch;
 import io.keylane.store.run.BloomFilter;
 import io.keylane.transfer.editor.ErasedKeys.KeyDigest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Recognizes the entries of some {@link ErasedKeys} under one catalog. Immutable. */
 public final class KeyMatcher {
     private static final int NO_MATCH = -1;
-private static final int[] NO_INDEXES = {};
+    private static final int[] NO_INDEXES = {};
 
     private final long hashSeed;
     private final Map<Integer, Map<KeyDigest, Integer>> keyIndexesByStateId = new TreeMap<>();
@@ -47,7 +48,12 @@ private static final int[] NO_INDEXES = {};
         StorageKeys.DecodedKey decoded = StorageKeys.decodeKey(storageKey);
         int keyIndex = findIndex(keyIndexesByStateId.get(decoded.stateId()), decoded.key());
         int mapKeyIndex = findIndex(mapKeyIndexesByStateId.get(decoded.stateId()), decoded.suffix());
-        return keyIndex == NO_MATCH && mapKeyIndex == NO_MATCH ? NO_INDEXES : IntStream.of(keyIndex, mapKeyIndex).filter(index -> index != NO_MATCH).sorted().toArray();
+        return keyIndex == NO_MATCH && mapKeyIndex == NO_MATCH
+                ? NO_INDEXES
+                : IntStream.of(keyIndex, mapKeyIndex)
+                        .filter(index -> index != NO_MATCH)
+                        .sorted()
+                        .toArray();
     }
 
     private int findIndex(@Nullable Map<KeyDigest, Integer> indexes, byte[] key) {
@@ -58,8 +64,12 @@ private static final int[] NO_INDEXES = {};
     KeySearch createSearch(CheckpointId changedAfter) {
         return new KeySearch(
                 changedAfter,
-                keyIndexesByStateId.keySet().stream().mapToInt(Integer::intValue).toArray(),
-                mapKeyIndexesByStateId.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                keyIndexesByStateId.keySet().stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray(),
+                mapKeyIndexesByStateId.keySet().stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray(),
                 hashSeed,
                 BloomFilter.createFilter(new LongArrayList(filterHashes)));
     }

@@ -1,10 +1,10 @@
 package io.keylane.transfer.editor;
 
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 

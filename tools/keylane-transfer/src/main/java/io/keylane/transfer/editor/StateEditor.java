@@ -1,10 +1,10 @@
 package io.keylane.transfer.editor;
 
-import io.keylane.protocol.StateCatalog;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.message.EditMessage.EditRequest;
@@ -65,7 +65,7 @@ public final class StateEditor implements MessageHandler {
         final EditGrant grant;
         final PageReader reader;
         final ClientContext context;
-EpochStager stager;
+        EpochStager stager;
         Placement placement;
         CheckpointId completed;
         long lastEpoch;

@@ -1,6 +1,5 @@
 package io.keylane.transfer.load;
 
-import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
@@ -18,6 +17,7 @@ import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.transfer.editor.EditException;
+import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.transfer.editor.StateEditor;
 import io.keylane.transfer.session.ToolSession;
 import java.io.IOException;
@@ -134,7 +134,8 @@ public final class StateImporter {
                     session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);
             EditGrant grant = awaitStep(session, editor, session.submitStep(editor::startEdit));
             int keyGroupCount = grant.placement().getShardCount();
-            if (mayHaveOtherKeyGroupCount(plan, grant) || !source.seekProgress(ImportEraser.getLoadProgress(grant.progress()), keyGroupCount)) {
+            if (mayHaveOtherKeyGroupCount(plan, grant)
+                    || !source.seekProgress(ImportEraser.getLoadProgress(grant.progress()), keyGroupCount)) {
                 guard.checkOutput(plan.instanceId(), false);
                 System.err.println("Discarding an unfinished import of other input.");
                 discardedJobId = grant.jobId();
@@ -146,7 +147,8 @@ public final class StateImporter {
                 System.err.println("Continuing an unfinished import.");
             }
             guard.checkOutput(grant.instanceId(), false);
-            loadState(new ImportSession(client.getAccess(), session, editor, grant, progress, () -> hasCommitted = true));
+            loadState(
+                    new ImportSession(client.getAccess(), session, editor, grant, progress, () -> hasCommitted = true));
             stopReplacedJob();
             CheckpointId replacedCheckpoint = client.describeOutput().checkpoint();
             guard.checkOutput(grant.instanceId(), true);
@@ -171,7 +173,8 @@ public final class StateImporter {
             lastDeletion = ImportEraser.eraseKeys(session, source.getCatalog(), keys);
         }
         if (lastDeletion != null) {
-            client.addErasure(UUID.randomUUID().toString(), jobName, session.grant().jobId(), lastDeletion, new int[0]);
+            client.addErasure(
+                    UUID.randomUUID().toString(), jobName, session.grant().jobId(), lastDeletion, new int[0]);
         }
     }
 

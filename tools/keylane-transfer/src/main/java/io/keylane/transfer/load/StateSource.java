@@ -1,9 +1,9 @@
 package io.keylane.transfer.load;
 
-import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.transfer.editor.ErasedKeys;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

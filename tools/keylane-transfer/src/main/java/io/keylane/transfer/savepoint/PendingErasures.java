@@ -1,19 +1,20 @@
 package io.keylane.transfer.savepoint;
 
-import io.keylane.protocol.tagged.TaggedCodec;
-import java.util.stream.Stream;
-import io.keylane.node.StartupException;
-import java.security.SecureRandom;
-import io.keylane.storage.savepoint.PartCipher;
-import java.util.Objects;
-import java.util.List;
-import java.util.stream.IntStream;
-import io.keylane.transfer.editor.ErasedKeys;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.ByteReader;
-import java.util.Base64;
-import java.util.Arrays;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.tagged.TaggedCodec;
+import io.keylane.storage.savepoint.PartCipher;
+import io.keylane.transfer.editor.ErasedKeys;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * The erasures whose entries a savepoint's runs still have. A restore deletes them, and a rewrite drops them. Hashes do not
  * hide keys from guessing, so the manifest has them encrypted like the runs.
@@ -33,7 +34,8 @@ record PendingErasures(List<String> erasureIds, List<ErasedKeys> keys, int[] sha
         if (text == null) {
             return NONE;
         }
-        byte[] bytes = createCipher(storage, manifest).decryptPart(CIPHER_PART_INDEX, Base64.getDecoder().decode(text));
+        byte[] bytes = createCipher(storage, manifest)
+                .decryptPart(CIPHER_PART_INDEX, Base64.getDecoder().decode(text));
         if (bytes == null) {
             throw new StartupException("The pending_erasures of %s are damaged".formatted(storage));
         }
@@ -45,11 +47,15 @@ record PendingErasures(List<String> erasureIds, List<ErasedKeys> keys, int[] sha
         ByteWriter writer = new ByteWriter();
         CODEC.writeValue(this, writer);
         byte[] bytes = createCipher(storage, manifest).encryptPart(CIPHER_PART_INDEX, writer.toByteArray());
-        return manifest.withRuns(Objects.requireNonNull(manifest.runs()), Base64.getEncoder().encodeToString(bytes));
+        return manifest.withRuns(
+                Objects.requireNonNull(manifest.runs()), Base64.getEncoder().encodeToString(bytes));
     }
 
     private static PartCipher createCipher(SavepointStorage storage, SavepointManifest manifest) {
-        return new PartCipher(storage.unwrapKey(Objects.requireNonNull(manifest.runs()).wrappedKey()).bytes(), 0);
+        return new PartCipher(
+                storage.unwrapKey(Objects.requireNonNull(manifest.runs()).wrappedKey())
+                        .bytes(),
+                0);
     }
 
     /** Returns the seed for the keys of a further erasure. */
@@ -69,6 +75,8 @@ record PendingErasures(List<String> erasureIds, List<ErasedKeys> keys, int[] sha
         return new PendingErasures(
                 Stream.concat(erasureIds.stream(), Stream.of(erasureId)).toList(),
                 newKeys,
-                IntStream.concat(Arrays.stream(shards), Arrays.stream(addedShards)).distinct().toArray());
+                IntStream.concat(Arrays.stream(shards), Arrays.stream(addedShards))
+                        .distinct()
+                        .toArray());
     }
 }

@@ -1,10 +1,10 @@
 package io.keylane.transfer.savepoint;
 
-import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.storage.savepoint.SavedRunReader;
+import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.transfer.load.ImportSession;
 import io.keylane.transfer.session.Futures;
 import java.io.IOException;
@@ -25,7 +25,7 @@ final class RunSavepoint implements Savepoint {
     private final SavepointManifest manifest;
     private final SavepointRuns runs;
     private final String restoreProgress;
-private final List<ErasedKeys> erasedKeys;
+    private final List<ErasedKeys> erasedKeys;
     private final @Nullable Path workDirectory;
     private final SavepointLock lock;
 
@@ -37,7 +37,7 @@ private final List<ErasedKeys> erasedKeys;
         this.manifest = manifest;
         runs = source.runs();
         erasedKeys = PendingErasures.readErasures(source.storage(), manifest).keys();
-restoreProgress = "runs " + manifest.computeChecksum();
+        restoreProgress = "runs " + manifest.computeChecksum();
         source.storage().checkRunSizes(runs);
     }
 

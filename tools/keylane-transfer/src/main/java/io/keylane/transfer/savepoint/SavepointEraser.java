@@ -1,20 +1,13 @@
 package io.keylane.transfer.savepoint;
 
-import java.util.function.Predicate;
-import io.keylane.transfer.editor.KeyMatcher;
-import io.keylane.transfer.editor.ErasedKeys;
-import io.keylane.transfer.state.ErasureRequest;
-import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.format.EntryCursor;
-import io.keylane.protocol.format.KeyGroups;
-import io.keylane.protocol.format.StorageKeys;
-import io.keylane.transfer.state.StateFormat;
-import io.keylane.transfer.state.ValueJson;
+import io.keylane.transfer.editor.ErasedKeys;
+import io.keylane.transfer.editor.KeyMatcher;
+import io.keylane.transfer.state.ErasureRequest;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,11 +16,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -49,13 +39,15 @@ public final class SavepointEraser {
     /** The indexes of the request's keys that had an entry, and the erasures of which the savepoint has no byte any more. */
     public record Rewrite(Set<Integer> matchedIndexes, List<String> erasureIds) {}
 
-    private SavepointEraser(SavepointStorage storage, SavepointUpdate update, ErasureRequest request) throws IOException {
+    private SavepointEraser(SavepointStorage storage, SavepointUpdate update, ErasureRequest request)
+            throws IOException {
         this.storage = storage;
         this.update = update;
         manifest = SavepointManifest.readManifest(storage);
         PendingErasures earlier = PendingErasures.readErasures(storage, manifest);
         requestedKeys = request.hashKeys(manifest.catalog(), earlier.selectHashSeed());
-        int[] shards = requestedKeys.listShards(request.serializeKeys(manifest.catalog()), manifest.shardFileBytes().length);
+        int[] shards =
+                requestedKeys.listShards(request.serializeKeys(manifest.catalog()), manifest.shardFileBytes().length);
         erasures = earlier.addErasure(request.erasureId(), requestedKeys, shards);
     }
 
@@ -65,7 +57,9 @@ public final class SavepointEraser {
      *
      * @param isDeferred whether to add {@code request} to those erasures instead. Format version 1 is always rewritten.
      */
-    public static Rewrite eraseKeys(SavepointStorage storage, ErasureRequest request, boolean isDeferred, Duration lockTimeout) throws IOException {
+    public static Rewrite eraseKeys(
+            SavepointStorage storage, ErasureRequest request, boolean isDeferred, Duration lockTimeout)
+            throws IOException {
         while (true) {
             try (SavepointUpdate update = storage.beginUpdate(lockTimeout)) {
                 SavepointEraser eraser = new SavepointEraser(storage, update, request);
@@ -73,7 +67,11 @@ public final class SavepointEraser {
                     update.commitManifest(eraser.erasures.storeErasures(storage, eraser.manifest));
                     return new Rewrite(Set.of(), List.of());
                 }
-                return new Rewrite(eraser.rewriteShards(), Stream.concat(eraser.erasures.erasureIds().stream(), Stream.of(request.erasureId())).distinct().toList());
+                return new Rewrite(
+                        eraser.rewriteShards(),
+                        Stream.concat(eraser.erasures.erasureIds().stream(), Stream.of(request.erasureId()))
+                                .distinct()
+                                .toList());
             } catch (SavepointUpdate.ConflictException conflict) {
                 System.err.println(conflict.getMessage() + ". Erasing from its result.");
             }
@@ -123,7 +121,8 @@ public final class SavepointEraser {
         long[] fileBytes = manifest.shardFileBytes();
         Set<Integer> matchedIndexes = new HashSet<>();
         KeyMatcher requestMatcher = createMatcher(requestedKeys);
-        List<KeyMatcher> matchers = erasures.keys().stream().map(this::createMatcher).toList();
+        List<KeyMatcher> matchers =
+                erasures.keys().stream().map(this::createMatcher).toList();
         Predicate<byte[]> isErased = storageKey -> {
             boolean isMatch = matchers.stream().anyMatch(matcher -> matcher.findKeyIndexes(storageKey).length > 0);
             if (isMatch) {
@@ -135,10 +134,7 @@ public final class SavepointEraser {
         if (runs != null) {
             for (int shard : erasures.shards()) {
                 runs = RunFilter.filterShard(
-                        new RunSource(storage, runs),
-                        update,
-                        shard,
-                        page -> removeEntries(page, isErased));
+                        new RunSource(storage, runs), update, shard, page -> removeEntries(page, isErased));
             }
             update.commitManifest(manifest.withRuns(runs, null));
             return matchedIndexes;

@@ -41,7 +41,9 @@ public record SavepointManifest(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointRuns runs,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-        Map<String, List<Integer>> formerPartitionCounts, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pendingErasures) {
+        Map<String, List<Integer>> formerPartitionCounts,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pendingErasures) {
     static final String FILE_NAME = "manifest.json";
 
     private static final int FORMAT_VERSION = 4;
@@ -92,7 +94,8 @@ public record SavepointManifest(
                 newRuns.sumShardBytes(),
                 eventTime,
                 newRuns,
-                formerPartitionCounts, newPendingErasures);
+                formerPartitionCounts,
+                newPendingErasures);
     }
 
     void writeManifest(Path directory) throws IOException {

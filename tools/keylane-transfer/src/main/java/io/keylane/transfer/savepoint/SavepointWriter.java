@@ -96,7 +96,8 @@ public final class SavepointWriter {
                 runs.sumShardBytes(),
                 pin.eventTime(),
                 runs,
-                pin.formerPartitionCounts(), null);
+                pin.formerPartitionCounts(),
+                null);
     }
 
     private DownloadedShards copyShards(TransferPlan plan, RunTransfer transfer) throws IOException {

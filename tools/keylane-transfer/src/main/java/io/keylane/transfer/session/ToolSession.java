@@ -1,6 +1,5 @@
 package io.keylane.transfer.session;
 
-import io.keylane.transfer.editor.ErasureSearch;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
@@ -12,6 +11,7 @@ import io.keylane.protocol.message.EditReasons;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.transfer.editor.EditException;
+import io.keylane.transfer.editor.ErasureSearch;
 import io.keylane.transfer.editor.StateEditor;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +24,7 @@ public final class ToolSession implements AutoCloseable {
     private static final long POLL_MILLIS = 200;
 
     private static final int MAX_ATTEMPT_COUNT = 3;
-private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
 
     /** The job completes no checkpoint while the command waits for its attempt. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
@@ -86,7 +86,8 @@ private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
     }
 
     /** Returns the result of a step that runs a round of {@code search}, however long that takes while it gets pages. */
-    public <T> T awaitSearch(CompletableFuture<T> step, ErasureSearch search, ProgressReporter progress) throws IOException {
+    public <T> T awaitSearch(CompletableFuture<T> step, ErasureSearch search, ProgressReporter progress)
+            throws IOException {
         long pageCount = -1;
         long pageNanos = 0;
         while (isRunningAfterPoll(step)) {
@@ -94,7 +95,8 @@ private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
                 pageCount = search.getPageCount();
                 pageNanos = System.nanoTime();
             } else if (System.nanoTime() - pageNanos >= PAGE_TIMEOUT.toNanos()) {
-                throw new ClusterUnavailableException("Waited %d s for the storage nodes".formatted(PAGE_TIMEOUT.toSeconds()));
+                throw new ClusterUnavailableException(
+                        "Waited %d s for the storage nodes".formatted(PAGE_TIMEOUT.toSeconds()));
             }
             progress.recordFraction(search.getFinishedFraction());
         }
@@ -102,7 +104,9 @@ private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
     }
 
     private boolean isRunningAfterPoll(CompletableFuture<?> step) throws IOException {
-        boolean isRunning = step.handle((result, failure) -> false).completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS).join();
+        boolean isRunning = step.handle((result, failure) -> false)
+                .completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
         if (isRunning && loopFailure.isDone()) {
             Futures.getResult(loopFailure);
         }

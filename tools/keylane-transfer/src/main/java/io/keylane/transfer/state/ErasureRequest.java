@@ -1,24 +1,32 @@
 package io.keylane.transfer.state;
 
-import io.keylane.protocol.StateSchema;
-import io.keylane.protocol.StateCatalog;
-import java.util.function.Predicate;
-import java.util.List;
 import io.keylane.api.JobGraph;
-import java.util.function.Function;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.editor.ErasedKeys;
-import java.util.ArrayList;
 import io.keylane.transfer.editor.ErasedKeys.KeyDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
 /**
  * The keys to erase, independent of a catalog, whose key formats may be those of an earlier release.
  *
  * @param mapNames the map states, as {@code OPERATOR/STATE}, that lose the keys as map keys
  * @param keySerializer returns the keys in a format
  */
-public record ErasureRequest(String erasureId, JobGraph graph, String operator, List<String> mapNames, Function<ValueJson<?>, List<byte[]>> keySerializer) {
+public record ErasureRequest(
+        String erasureId,
+        JobGraph graph,
+        String operator,
+        List<String> mapNames,
+        Function<ValueJson<?>, List<byte[]>> keySerializer) {
     /** Returns the names of the map states of {@code catalog} . */
     public static List<String> listMapNames(StateCatalog catalog) {
-        return catalog.schemas().stream().filter(schema -> schema.kind() == StateSchema.Kind.MAP).map(ErasureRequest::formatName).toList();
+        return catalog.schemas().stream()
+                .filter(schema -> schema.kind() == StateSchema.Kind.MAP)
+                .map(ErasureRequest::formatName)
+                .toList();
     }
 
     private static String formatName(StateSchema schema) {
@@ -42,7 +50,8 @@ public record ErasureRequest(String erasureId, JobGraph graph, String operator, 
             StateSchema schema = catalog.schemas().get(stateId);
             if (schema.kind() == StateSchema.Kind.MAP && mapNames.contains(formatName(schema))) {
                 List<byte[]> mapKeys = keySerializer.apply(StateFormat.getMapKeyFormat(graph, catalog, stateId));
-                targets.add(new ErasedKeys.Target(schema.operator(), schema.state(), KeyDigest.computeDigests(hashSeed, mapKeys)));
+                targets.add(new ErasedKeys.Target(
+                        schema.operator(), schema.state(), KeyDigest.computeDigests(hashSeed, mapKeys)));
             }
         }
         return new ErasedKeys(hashSeed, targets);

@@ -1,19 +1,17 @@
 package io.keylane.transfer.state;
 
-import io.keylane.transfer.editor.ToolReaders;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.node.ClientEnvironment;
 import io.keylane.protocol.PinnedCheckpoint;
-import io.keylane.protocol.message.StorageMessage;
-import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.PageReader;
 import io.keylane.stateclient.StateClient;
 import io.keylane.transfer.editor.ShardRange;
+import io.keylane.transfer.editor.ToolReaders;
 
 /** Reads pages of a pinned checkpoint from the storage nodes. The reader runs on the environment's main loop. */
 final class RemotePageSource implements CheckpointScanner.PageSource, AutoCloseable {
-    
+
     private static final int MAX_PAGE_ENTRY_COUNT = 4096;
 
     private final PinnedCheckpoint checkpoint;

@@ -1,10 +1,10 @@
 package io.keylane.transfer.state;
 
-import io.keylane.api.serialization.KeyFormats;
-import io.keylane.api.serialization.Serializer;
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.FormatEvolution;
+import io.keylane.api.serialization.KeyFormats;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
@@ -70,10 +70,13 @@ public record StateFormat(
         StateSchema schema = stored.schemas().get(stateId);
         for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
             for (State<?> state : process.states()) {
-                if (process.name().equals(schema.operator()) && state.getName().equals(schema.state()) && state instanceof MapState<?, ?> map) {
+                if (process.name().equals(schema.operator())
+                        && state.getName().equals(schema.state())
+                        && state instanceof MapState<?, ?> map) {
                     Serializer<?> serializer = stored.bindMapKeySerializer(stateId, map);
                     if (!KeyFormats.areEquivalent(schema.mapKeyFormat(), serializer.getKeyFormat())) {
-                        throw new StartupException("The job cannot read the stored map keys of '%s/%s'".formatted(schema.operator(), schema.state()));
+                        throw new StartupException("The job cannot read the stored map keys of '%s/%s'"
+                                .formatted(schema.operator(), schema.state()));
                     }
                     return new ValueJson<>(serializer);
                 }
@@ -208,8 +211,7 @@ public record StateFormat(
                         stateId, schema, schema.kind() == StateSchema.Kind.TIMERS, null, key, BYTES, BYTES);
             }
         }
-        ValueJson<?> key =
-                selectUndeclaredKeyFormat(schema.keyFormat());
+        ValueJson<?> key = selectUndeclaredKeyFormat(schema.keyFormat());
         return new StateFormat(stateId, schema, false, null, key, BYTES, BYTES);
     }
 }

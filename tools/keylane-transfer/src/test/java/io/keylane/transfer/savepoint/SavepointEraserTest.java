@@ -1,6 +1,5 @@
 package io.keylane.transfer.savepoint;
 
-import io.keylane.transfer.state.ErasureRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +25,7 @@ import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
 import io.keylane.store.StoreMemory;
 import io.keylane.transfer.session.Futures;
+import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.transfer.state.ValueJson;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -123,7 +123,8 @@ class SavepointEraserTest {
                         runs.sumShardBytes(),
                         null,
                         runs,
-                        null, null)
+                        null,
+                        null)
                 .writeManifest(directory);
     }
 
@@ -155,21 +156,24 @@ class SavepointEraserTest {
 
     private Set<Integer> eraseKeys(List<String> keys, Duration lockTimeout) throws IOException {
         return eraseKeys(
-                "counts",
-                format -> keys.stream().map(format::serializeArgument).toList(),
-                lockTimeout);
+                "counts", format -> keys.stream().map(format::serializeArgument).toList(), lockTimeout);
     }
 
-    private Set<Integer> eraseKeys(String operator, Function<ValueJson<?>, List<byte[]>> keySerializer, Duration lockTimeout) throws IOException {
+    private Set<Integer> eraseKeys(
+            String operator, Function<ValueJson<?>, List<byte[]>> keySerializer, Duration lockTimeout)
+            throws IOException {
         var request = new ErasureRequest("immediate", graph, operator, List.of(), keySerializer);
-        return SavepointEraser.eraseKeys(openStorage(), request, false, lockTimeout).matchedIndexes();
+        return SavepointEraser.eraseKeys(openStorage(), request, false, lockTimeout)
+                .matchedIndexes();
     }
 
     @Test
     void keepsDeferredErasuresForRestoresUntilNextRewrite() throws IOException {
-        SavepointRuns earlierRuns = SavepointManifest.readManifest(openStorage()).runs();
+        SavepointRuns earlierRuns =
+                SavepointManifest.readManifest(openStorage()).runs();
         for (String key : List.of("a", "b")) {
-            var request = new ErasureRequest("deferred-" + key, graph, "counts", List.of(), format -> List.of(format.serializeArgument(key)));
+            var request = new ErasureRequest(
+                    "deferred-" + key, graph, "counts", List.of(), format -> List.of(format.serializeArgument(key)));
             SavepointEraser.eraseKeys(openStorage(), request, true, LOCK_TIMEOUT);
         }
         try (Savepoint savepoint = Savepoint.open(openStorage())) {
@@ -179,7 +183,8 @@ class SavepointEraserTest {
 
         assertThat(eraseKeys(List.of("c"), LOCK_TIMEOUT)).containsExactly(0);
 
-        assertThat(SavepointManifest.readManifest(openStorage()).pendingErasures()).isNull();
+        assertThat(SavepointManifest.readManifest(openStorage()).pendingErasures())
+                .isNull();
         assertThat(eraseKeys(KEYS, LOCK_TIMEOUT)).containsExactly(KEYS.indexOf("kept"));
     }
 
@@ -221,14 +226,11 @@ class SavepointEraserTest {
         writeManifest(earlierRuns);
         Function<ValueJson<?>, List<byte[]>> keySerializer = format -> List.of(format.serializeArgument("a"));
 
-        assertThat(eraseKeys( "counts", keySerializer, LOCK_TIMEOUT))
-                .isEmpty();
-        assertThat(eraseKeys( "removed", keySerializer, LOCK_TIMEOUT))
-                .containsExactly(0);
+        assertThat(eraseKeys("counts", keySerializer, LOCK_TIMEOUT)).isEmpty();
+        assertThat(eraseKeys("removed", keySerializer, LOCK_TIMEOUT)).containsExactly(0);
 
         assertThat(earlierRuns.listFiles(directory).keySet()).noneMatch(Files::exists);
-        assertThat(eraseKeys( "removed", keySerializer, LOCK_TIMEOUT))
-                .isEmpty();
+        assertThat(eraseKeys("removed", keySerializer, LOCK_TIMEOUT)).isEmpty();
     }
 
     @Test
@@ -238,14 +240,14 @@ class SavepointEraserTest {
                 "other", "", StateSchema.Kind.TIMERS, schemas.get(0).keyFormat(), "", ""));
         writeManifest(SavepointManifest.readManifest(openStorage()).runs());
 
-        assertThat(eraseKeys( "other", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
+        assertThat(eraseKeys("other", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
                 .isEmpty();
         assertThat(eraseKeys(List.of("a"), LOCK_TIMEOUT)).containsExactly(0);
     }
 
     @Test
     void matchesNothingInSavepointThatPrecedesOperator() throws IOException {
-        assertThat(eraseKeys( "later", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
+        assertThat(eraseKeys("later", format -> List.of(format.serializeArgument("a")), LOCK_TIMEOUT))
                 .isEmpty();
     }
 

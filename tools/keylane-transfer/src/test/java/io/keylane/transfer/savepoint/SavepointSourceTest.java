@@ -68,7 +68,8 @@ class SavepointSourceTest {
                         fileBytes,
                         PIN.eventTime(),
                         null,
-                        null, null)
+                        null,
+                        null)
                 .writeManifest(directory);
     }
 

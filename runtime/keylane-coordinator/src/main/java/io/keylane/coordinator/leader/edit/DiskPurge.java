@@ -31,11 +31,9 @@ public final class DiskPurge implements MessageHandler {
     private final Map<String, String> waitReasonsByNode = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Boolean> purged = new CompletableFuture<>();
     private PurgeRequest request;
-    
+
     /** A node may have rewritten its shards for an earlier leader during the first round, so that is never the last. */
     private boolean hasRewritten = true;
-
-    
 
     /** {@code otherNodeNames} are outside the job's placement, but may have held one of {@code deletedJobIds}. */
     public DiskPurge(
@@ -55,7 +53,7 @@ public final class DiskPurge implements MessageHandler {
 
     /** The transport must know the nodes, and its handler pass on their responses. Cancelling the result ends the requests. */
     public CompletableFuture<Boolean> startPurge() {
-        
+
         awaitAllNodes();
         sendRequests();
         return purged;

@@ -1,32 +1,33 @@
 package io.keylane.coordinator.leader.edit;
 
-import java.time.Duration;
-import java.util.TreeMap;
-import io.keylane.coordinator.leader.membership.StorageRegistry;
-import io.keylane.coordinator.admin.SavepointLocation;
-import io.keylane.protocol.message.EditMessage.PurgeResponse;
-import java.util.function.Predicate;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import io.keylane.coordinator.leader.context.LeaderContext;
-import io.keylane.coordinator.state.JobRecord;
-import java.util.stream.IntStream;
-import java.util.HashMap;
 import io.keylane.coordinator.admin.ErasureScope;
-import java.util.concurrent.CompletableFuture;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import java.util.Collections;
-import io.keylane.protocol.CheckpointId;
-import io.keylane.coordinator.state.Change;
-import java.util.BitSet;
-import java.util.ArrayList;
 import io.keylane.coordinator.admin.ErasureScope.Holder;
-import io.keylane.coordinator.state.Command;
-import io.keylane.coordinator.state.StoredErasure;
-import io.keylane.coordinator.state.ErasureRegistry;
 import io.keylane.coordinator.admin.ErasureStatus;
+import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.leader.membership.StorageRegistry;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.Command;
+import io.keylane.coordinator.state.ErasureRegistry;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.StoredErasure;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.EditMessage.PurgeResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Purges the recorded erasures from the storage nodes, and follows what else holds their bytes. A job has one purge at a
  * time, which covers all erasures that were waiting at its start.
@@ -34,7 +35,12 @@ import io.keylane.coordinator.admin.ErasureStatus;
 public final class ErasureScheduler {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
-private record Purge(List<String> erasureIds, int currentJobId, List<Holder> holders, DiskPurge rounds, CompletableFuture<Boolean> result) {}
+    private record Purge(
+            List<String> erasureIds,
+            int currentJobId,
+            List<Holder> holders,
+            DiskPurge rounds,
+            CompletableFuture<Boolean> result) {}
 
     private final LeaderContext context;
     private final StorageRegistry storage;
@@ -42,7 +48,7 @@ private record Purge(List<String> erasureIds, int currentJobId, List<Holder> hol
     private final Map<String, String> waitReasonsByErasureId = new HashMap<>();
     private long proposedRevision = -1;
     private long proposalNanos;
-private long checkNanos;
+    private long checkNanos;
 
     public ErasureScheduler(LeaderContext context, StorageRegistry storage) {
         this.context = context;
@@ -59,20 +65,44 @@ private long checkNanos;
             return true;
         } else if (ErasureScopes.isScopeKnown(storage)) {
             // A deleted job has no shard, but naming one makes the nodes delete their logs.
-            int shardCount = context.state.getJobs().stream().filter(job -> job.jobId() == jobId).mapToInt(job -> job.placement().getShardCount()).findFirst().orElse(1);
-            List<Integer> shardList = (shards.isEmpty() ? IntStream.range(0, shardCount) : shards.stream()).boxed().toList();
-            proposeErasure(new StoredErasure(erasureId, jobName, jobId, checkpoint, context.environment.getEpochMillis(), shardList, 0, false, List.of(), List.of(), 0));
+            int shardCount = context.state.getJobs().stream()
+                    .filter(job -> job.jobId() == jobId)
+                    .mapToInt(job -> job.placement().getShardCount())
+                    .findFirst()
+                    .orElse(1);
+            List<Integer> shardList = (shards.isEmpty() ? IntStream.range(0, shardCount) : shards.stream())
+                    .boxed()
+                    .toList();
+            proposeErasure(new StoredErasure(
+                    erasureId,
+                    jobName,
+                    jobId,
+                    checkpoint,
+                    context.environment.getEpochMillis(),
+                    shardList,
+                    0,
+                    false,
+                    List.of(),
+                    List.of(),
+                    0));
         }
         return false;
     }
 
     /** Records that {@code savepoint} has no byte of the erasure. The caller asks again until it returns true. */
     public boolean tryRecordRewrite(String erasureId, SavepointLocation savepoint) {
-        StoredErasure erasure = context.state.getErasures().findErasure(erasureId).orElse(null);
+        StoredErasure erasure =
+                context.state.getErasures().findErasure(erasureId).orElse(null);
         if (erasure == null || erasure.savepoints().stream().noneMatch(other -> isSameSavepoint(savepoint, other))) {
             return true;
         }
-        proposeErasure(erasure.withProgress(erasure.purgeEpochMillis(), erasure.unreachedNodes(), erasure.savepoints().stream().filter(other -> !isSameSavepoint(savepoint, other)).toList(), 0));
+        proposeErasure(erasure.withProgress(
+                erasure.purgeEpochMillis(),
+                erasure.unreachedNodes(),
+                erasure.savepoints().stream()
+                        .filter(other -> !isSameSavepoint(savepoint, other))
+                        .toList(),
+                0));
         return false;
     }
 
@@ -88,7 +118,9 @@ private long checkNanos;
                         erasure.isPurged() ? erasure.purgeEpochMillis() : null,
                         erasure.unreachedNodes(),
                         erasure.isComplete() ? erasure.completionEpochMillis() : null,
-                        erasure.isComplete() ? "" : waitReasonsByErasureId.getOrDefault(erasure.erasureId(), "the coordinators")))
+                        erasure.isComplete()
+                                ? ""
+                                : waitReasonsByErasureId.getOrDefault(erasure.erasureId(), "the coordinators")))
                 .toList();
     }
 
@@ -108,11 +140,14 @@ private long checkNanos;
         checkNanos = context.clock.getNanos();
         ErasureRegistry registry = context.state.getErasures();
         waitReasonsByErasureId.clear();
-        purgesByJobId.values().removeIf(purge -> purge.erasureIds.stream().flatMap(id -> registry.findErasure(id).stream()).allMatch(StoredErasure::isPurged));
+        purgesByJobId.values().removeIf(purge -> purge.erasureIds.stream()
+                .flatMap(id -> registry.findErasure(id).stream())
+                .allMatch(StoredErasure::isPurged));
         for (StoredErasure erasure : registry.erasures()) {
             if (!erasure.isComplete() && ErasureScopes.isScopeKnown(storage)) {
                 ErasureScope scope = ErasureScopes.describeScope(context.state, storage, erasure.jobName());
-                String waitReason = erasure.isPurged() ? advanceCompletion(erasure, scope) : advancePurge(erasure, scope);
+                String waitReason =
+                        erasure.isPurged() ? advanceCompletion(erasure, scope) : advancePurge(erasure, scope);
                 if (!waitReason.isEmpty()) {
                     waitReasonsByErasureId.put(erasure.erasureId(), waitReason);
                 }
@@ -122,7 +157,8 @@ private long checkNanos;
 
     /** Returns what the erasure waits for, as does the next method. */
     private String advancePurge(StoredErasure erasure, ErasureScope scope) {
-        List<Holder> holders = scope.holders().stream().filter(holder -> !holder.isRemoved()).toList();
+        List<Holder> holders =
+                scope.holders().stream().filter(holder -> !holder.isRemoved()).toList();
         Purge purge = purgesByJobId.get(erasure.jobId());
         // A new holder may have copied a run before its source rewrote it.
         if (purge != null && (!purge.holders.equals(holders) || purge.currentJobId != scope.jobId())) {
@@ -137,18 +173,33 @@ private long checkNanos;
         }
         purge = purgesByJobId.computeIfAbsent(erasure.jobId(), jobId -> startPurge(jobId, scope, holders));
         if (purge.result.isDone() && purge.erasureIds.contains(erasure.erasureId())) {
-            proposeErasure(erasure.withProgress(context.environment.getEpochMillis(), listNames(scope.holders(), Holder::isRemoved), erasure.hasUnknownHolders() ? List.of() : listSavepoints(erasure), 0).withUnknownHolders(!scope.unrecordedJobIds().isEmpty() || !scope.lostJobs().isEmpty()));
+            proposeErasure(erasure.withProgress(
+                            context.environment.getEpochMillis(),
+                            listNames(scope.holders(), Holder::isRemoved),
+                            erasure.hasUnknownHolders() ? List.of() : listSavepoints(erasure),
+                            0)
+                    .withUnknownHolders(!scope.unrecordedJobIds().isEmpty()
+                            || !scope.lostJobs().isEmpty()));
         }
         return purge.rounds.getWaitReason();
     }
 
     private String advanceCompletion(StoredErasure erasure, ErasureScope scope) {
-        List<String> nodeNames = listNames(scope.holders(), holder -> erasure.unreachedNodes().contains(holder.name()));
+        List<String> nodeNames =
+                listNames(scope.holders(), holder -> erasure.unreachedNodes().contains(holder.name()));
         List<SavepointLocation> listed = context.state.getSavepoints().locations();
-        List<SavepointLocation> savepoints = erasure.savepoints().stream().filter(savepoint -> listed.stream().anyMatch(other -> isSameSavepoint(savepoint, other))).toList();
+        List<SavepointLocation> savepoints = erasure.savepoints().stream()
+                .filter(savepoint -> listed.stream().anyMatch(other -> isSameSavepoint(savepoint, other)))
+                .toList();
         List<String> reasons = new ArrayList<>();
         if (!savepoints.isEmpty()) {
-            reasons.add("the rewrite or deletion of the savepoints " + savepoints.stream().map(savepoint -> savepoint.equals(SavepointLocation.UNLISTED) ? "that the list lacks" : savepoint.path()).distinct().collect(Collectors.joining(", ")));
+            reasons.add("the rewrite or deletion of the savepoints "
+                    + savepoints.stream()
+                            .map(savepoint -> savepoint.equals(SavepointLocation.UNLISTED)
+                                    ? "that the list lacks"
+                                    : savepoint.path())
+                            .distinct()
+                            .collect(Collectors.joining(", ")));
         }
         if (!nodeNames.isEmpty()) {
             reasons.add("the wiping of the decommissioned storage nodes " + nodeNames);
@@ -161,7 +212,11 @@ private long checkNanos;
             proposeErasure(erasure.restartPurge());
             return "";
         }
-        StoredErasure advanced = erasure.withProgress(erasure.purgeEpochMillis(), nodeNames, savepoints, reasons.isEmpty() ? context.environment.getEpochMillis() : 0);
+        StoredErasure advanced = erasure.withProgress(
+                erasure.purgeEpochMillis(),
+                nodeNames,
+                savepoints,
+                reasons.isEmpty() ? context.environment.getEpochMillis() : 0);
         if (!advanced.equals(erasure)) {
             proposeErasure(advanced);
         }
@@ -169,18 +224,30 @@ private long checkNanos;
     }
 
     private Purge startPurge(int jobId, ErasureScope scope, List<Holder> holders) {
-        List<StoredErasure> erasures = context.state.getErasures().erasures().stream().filter(erasure -> erasure.jobId() == jobId && !erasure.isPurged()).toList();
+        List<StoredErasure> erasures = context.state.getErasures().erasures().stream()
+                .filter(erasure -> erasure.jobId() == jobId && !erasure.isPurged())
+                .toList();
         Predicate<Holder> followsJob = holder -> holder.isInPlacement() && scope.jobId() == jobId;
         var rounds = new DiskPurge(
                 context.environment,
                 jobId,
                 listNames(holders, followsJob),
                 Collections.max(erasures.stream().map(StoredErasure::checkpoint).toList()),
-                erasures.stream().flatMap(erasure -> erasure.shards().stream()).distinct().mapToInt(Integer::intValue).toArray(),
+                erasures.stream()
+                        .flatMap(erasure -> erasure.shards().stream())
+                        .distinct()
+                        .mapToInt(Integer::intValue)
+                        .toArray(),
                 listNames(holders, followsJob.negate()),
                 scope.deletedJobIds());
-        holders.forEach(holder -> context.environment.getTransport().registerEndpoint(Objects.requireNonNull(holder.endpoint())));
-        return new Purge(erasures.stream().map(StoredErasure::erasureId).toList(), scope.jobId(), holders, rounds, rounds.startPurge());
+        holders.forEach(holder ->
+                context.environment.getTransport().registerEndpoint(Objects.requireNonNull(holder.endpoint())));
+        return new Purge(
+                erasures.stream().map(StoredErasure::erasureId).toList(),
+                scope.jobId(),
+                holders,
+                rounds,
+                rounds.startPurge());
     }
 
     private List<SavepointLocation> listSavepoints(StoredErasure erasure) {

@@ -27,8 +27,9 @@ final class DiskPurgeTest {
                     .sendMessage(senderName, new PurgeResponse(request.purgeId(), "", shardCountsByRound.size() <= 2));
         });
         SimulatedNode leader = cluster.startNode("leader");
-var purge = new DiskPurge(leader, 1, List.of("storage-0"), CheckpointId.INITIAL, new int[] {7}, List.of(), new int[0]);
-leader.getTransport().setHandler(purge);
+        var purge = new DiskPurge(
+                leader, 1, List.of("storage-0"), CheckpointId.INITIAL, new int[] {7}, List.of(), new int[0]);
+        leader.getTransport().setHandler(purge);
 
         CompletableFuture<Boolean> result = purge.startPurge();
         cluster.runUntil(result::isDone, Duration.ofSeconds(10));
