@@ -23,6 +23,8 @@ The guess was that wake-ups and system calls dominate. They do not: waiting in e
 The cost follows the **rate of checkpoints**: ten times the events cost less in the second run, because `auto` shortens the interval on a busy machine.
 Staging, committing and applying a segment for each of 1,024 shards take 26% of the storage nodes. The coordinators' profile is flat, and over a third is in Ratis's threads.
 
+At 10,000 events/s and 100 ms, aligned checkpoints used 1,759 millicores and elastic ones 1,743; their coordinators 252 and 278. These are single runs on saturated cores.
+
 ## JVM options
 
 Paired within the second run: one node has the options, and its peer is the control. Seconds of CPU time since the start. None was adopted.
