@@ -21,6 +21,7 @@ final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
     private final WorkerContext context;
+    private final WarmUpEnvironment environment;
     private final int attemptNumber;
     private final Attempt attempt;
     private final Runnable onFinished;
@@ -29,9 +30,9 @@ final class WarmUp {
     private boolean isClosed;
 
     /** {@code onFinished} must close the warm-up. */
-    WarmUp(WorkerContext workerContext, ControlMessage.Assignment assignment, Runnable onFinished) {
-        var environment =
-                new WarmUpEnvironment(workerContext.environment(), assignment.parent(), this::handleStorageResponse);
+    WarmUp(WorkerContext workerContext, ControlMessage.Assignment assignment, long warmUpId, Runnable onFinished) {
+        this.environment = new WarmUpEnvironment(
+                workerContext.environment(), assignment.parent(), warmUpId, this::handleStorageResponse);
         this.context = workerContext.createIsolatedContext(
                 environment, (jobInstanceId, streamIndex) -> new DiscardingWriter());
         this.attemptNumber = assignment.attempt();
@@ -50,7 +51,11 @@ final class WarmUp {
         advanceCheckpoints();
     }
 
-    void handleStorageResponse(String nodeName, StorageMessage response) {
+    void handleReadResponse(String nodeName, StorageMessage.ReadResponse response) {
+        environment.handleReadResponse(nodeName, response);
+    }
+
+    private void handleStorageResponse(String nodeName, StorageMessage response) {
         if (!isClosed) {
             attempt.router.handleStorageResponse(nodeName, response);
         }

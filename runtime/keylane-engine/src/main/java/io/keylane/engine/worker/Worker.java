@@ -56,6 +56,7 @@ public final class Worker implements MessageHandler {
     private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
     private @Nullable WarmUp warmUp;
+    private int warmUpCount;
 
     private final StartOffsetLookup startOffsetLookup;
     private @Nullable PartitionDiscovery discovery;
@@ -178,8 +179,7 @@ public final class Worker implements MessageHandler {
         if (message instanceof StorageMessage response && attempt != null) {
             attempt.router.handleStorageResponse(senderName, response);
         } else if (message instanceof StorageMessage.ReadResponse response && warmUp != null) {
-            // A warm-up sends only reads. Other responses are for an earlier process that had the same client id.
-            warmUp.handleStorageResponse(senderName, response);
+            warmUp.handleReadResponse(senderName, response);
         } else if (message instanceof ExchangeMessage exchangeMessage) {
             handleExchangeMessage(exchangeMessage);
         } else if (message instanceof ControlMessage.WorkerDirective directive) {
@@ -332,7 +332,7 @@ public final class Worker implements MessageHandler {
                 && closingTaskCount == 0
                 && assignment.attempt() == highestKnownAttempt
                 && findWorkerIndex(assignment) == 0) {
-            warmUp = new WarmUp(context, assignment, () -> {
+            warmUp = new WarmUp(context, assignment, registration.incarnation() + warmUpCount++, () -> {
                 membership.markWarm();
                 endAttempt();
                 link.scheduleReport();
