@@ -12,6 +12,7 @@ import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.CodecException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -42,6 +43,16 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     @Override
     public void setAlignment(ReaderAlignment alignment) {
         source.setAlignment(alignment);
+    }
+
+    @Override
+    public Optional<String> computeFingerprint(PartitionOffset offset) {
+        return source.computeFingerprint(offset);
+    }
+
+    @Override
+    public long findOffset(int partition, String fingerprint) {
+        return source.findOffset(partition, fingerprint);
     }
 
     @Override

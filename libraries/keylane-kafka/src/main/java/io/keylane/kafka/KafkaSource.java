@@ -18,10 +18,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
@@ -112,6 +116,29 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     @Override
     public void setAlignment(ReaderAlignment newAlignment) {
         alignment = newAlignment;
+    }
+
+    @Override
+    public Optional<String> computeFingerprint(PartitionOffset offset) {
+        String fingerprint = readPartition(offset.partition(), reader -> reader.computeFingerprint(offset.offset()));
+        new Fetcher.Topic(properties, topic, offset.identity())
+                .checkId(listPartitions().get(0).identity());
+        return Optional.of(fingerprint);
+    }
+
+    @Override
+    public long findOffset(int partition, String fingerprint) {
+        return readPartition(partition, reader -> reader.findOffset(fingerprint));
+    }
+
+    private <T> T readPartition(int partition, Function<OffsetFingerprints, T> query) {
+        try (var reader = new OffsetFingerprints(properties, new TopicPartition(topic, partition))) {
+            return query.apply(reader);
+        } catch (KafkaException exception) {
+            throw new ConnectorException(
+                    "Cannot read partition=%d of topic '%s': %s".formatted(partition, topic, exception.getMessage()),
+                    exception);
+        }
     }
 
     @Override

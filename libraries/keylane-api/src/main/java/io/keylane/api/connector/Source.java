@@ -1,6 +1,7 @@
 package io.keylane.api.connector;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A partitioned input that can be read again from any checkpointed offset. A {@link ConnectorException} stops the job;
@@ -66,4 +67,21 @@ public interface Source<T> {
      * called about once a second, and an exception is only logged.
      */
     default void commitOffsets(String jobName, List<PartitionOffset> offsets) {}
+
+    /**
+     * Returns a text that identifies {@code offset} in a copy of the input that has other offsets, or nothing if the source has no such
+     * copies. It is stored unencrypted in a portable savepoint. May block; several threads call it at once.
+     */
+    default Optional<String> computeFingerprint(PartitionOffset offset) {
+        return Optional.empty();
+    }
+
+    /**
+     * Returns the offset for a result of {@link #computeFingerprint} on the original of this input. May block; several threads call it at once.
+     *
+     * @throws ConnectorException if {@code partition} does not have exactly that position
+     */
+    default long findOffset(int partition, String fingerprint) {
+        throw new ConnectorException("the source does not implement findOffset");
+    }
 }

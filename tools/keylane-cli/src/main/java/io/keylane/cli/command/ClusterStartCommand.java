@@ -56,6 +56,9 @@ final class ClusterStartCommand implements Runnable {
     @Mixin
     SavepointAccessOption accessOption;
 
+    @Mixin
+    OffsetTranslationOptions translationOptions;
+
     @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
     boolean repeatsOutput;
 
@@ -95,7 +98,9 @@ final class ClusterStartCommand implements Runnable {
                         Role.STORAGE, storageJvmOptions,
                         Role.WORKER, workerJvmOptions));
         var cluster = new LocalCluster(Installation.getCurrent(), directory);
-        if (savepoint == null && importPaths.isEmpty()) {
+        if (savepoint == null && translationOptions.isPresent()) {
+            throw new StartupException("--translate-offsets and --source-offsets need --restore");
+        } else if (savepoint == null && importPaths.isEmpty()) {
             cluster.startCluster(repeatsOutput ? RepeatedOutput.acceptCurrentClaims(spec) : spec);
         } else {
             startWithState(cluster, spec);
@@ -118,9 +123,11 @@ final class ClusterStartCommand implements Runnable {
             var loads = new StateLoads(cluster.createClient(name), name, graph, false, repeatsOutput);
             if (restored != null) {
                 loads.restoreSavepoint(
-                        restored.openStorage(accessOption.createAccess(cluster.loadConfiguration())), null);
+                        restored.openStorage(accessOption.createAccess(cluster.loadConfiguration())),
+                        null,
+                        translationOptions.readTranslation());
             } else {
-                loads.importFiles(importPaths, importOptions.toOptions());
+                loads.importFiles(importPaths, importOptions.toOptions(), null);
             }
             return loads;
         });

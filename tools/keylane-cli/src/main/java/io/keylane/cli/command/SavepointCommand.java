@@ -3,6 +3,7 @@ package io.keylane.cli.command;
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
+import io.keylane.transfer.savepoint.OffsetTranslation;
 import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.Savepoint;
 import io.keylane.transfer.savepoint.SavepointAccess;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "savepoint",
         aliases = "backup",
+        subcommands = ScheduleCommand.class,
         description = "Copies a job's state to a directory or to object storage, and restores it.")
 public final class SavepointCommand {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
@@ -39,6 +41,7 @@ public final class SavepointCommand {
     void createSavepoint(
             @Mixin ClusterTarget target,
             @Mixin SavepointAccessOption accessOption,
+            @Mixin PortableOption portableOption,
             @Option(names = "--stop", description = "Stops the job first, so that a restore repeats no output.")
                     boolean stopsJob,
             @Option(
@@ -56,13 +59,14 @@ public final class SavepointCommand {
                     SavepointAddress address)
             throws IOException {
         SavepointAccess access = accessOption.createAccess(target.loadConfiguration());
+        JobGraph graph = portableOption.loadJob(target);
         target.runOperation(client -> {
             var writer = new SavepointWriter(
                     client, address.openStorage(access), base == null ? null : base.openStorage(access), workDirectory);
             if (stopsJob) {
                 client.stopJob(STOP_TIMEOUT);
             }
-            printSavepoint("Saved", writer.writeSavepoint());
+            printSavepoint("Saved", writer.writeSavepoint(graph));
             System.out.printf("Copied %d bytes from the storage nodes.%n", writer.getCopiedBytes());
         });
     }
@@ -79,11 +83,22 @@ public final class SavepointCommand {
         }
     }
 
+    @Command(name = "offsets", description = "Prints the next offset of each input partition of a savepoint as JSON.")
+    void printOffsets(
+            @Mixin OptionalClusterTarget target, @Parameters(paramLabel = "SAVEPOINT") SavepointAddress address)
+            throws IOException {
+        SavepointStorage storage =
+                address.openStorage(SavepointAccessOption.createAccessWithoutKeys(target.loadConfiguration()));
+        System.out.println(OffsetTranslation.formatOffsets(
+                SavepointManifest.readManifest(storage).sourceOffsets()));
+    }
+
     @Command(name = "restore", description = "Creates a job from a savepoint. Repeat it to continue after a failure.")
     void restoreSavepoint(
             @Mixin ClusterTarget target,
             @Mixin ClassPathOption classPath,
             @Mixin SavepointAccessOption accessOption,
+            @Mixin OffsetTranslationOptions translationOptions,
             @Option(names = "--replace", description = StateLoads.REPLACE_DESCRIPTION) boolean replacesJob,
             @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
                     boolean repeatsOutput,
@@ -93,9 +108,10 @@ public final class SavepointCommand {
             @Parameters(paramLabel = "SAVEPOINT") SavepointAddress address)
             throws IOException {
         SavepointStorage storage = address.openStorage(accessOption.createAccess(target.loadConfiguration()));
+        OffsetTranslation translation = translationOptions.readTranslation();
         JobGraph graph = target.loadJob(classPath.classPaths);
         target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
-                .restoreSavepoint(storage, workDirectory));
+                .restoreSavepoint(storage, workDirectory, translation));
     }
 
     @Command(

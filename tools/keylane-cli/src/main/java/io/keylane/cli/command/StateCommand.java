@@ -5,6 +5,11 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.node.StartupException;
 import io.keylane.transfer.edit.WatermarkEditor;
+import io.keylane.transfer.load.ExportFiles;
+import io.keylane.transfer.savepoint.ConvertedImport;
+import io.keylane.transfer.savepoint.SavepointAddress;
+import io.keylane.transfer.savepoint.SavepointExporter;
+import io.keylane.transfer.savepoint.SavepointStorage;
 import io.keylane.transfer.state.StateExporter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -15,6 +20,8 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,10 +32,44 @@ public final class StateCommand {
     /** Unlike {@code System.out}, it reports a closed pipe or a full disk. */
     private static final OutputStream STANDARD_OUTPUT = new FileOutputStream(FileDescriptor.out);
 
+    static final class SavepointExport {
+        @Option(
+                names = "--savepoint",
+                required = true,
+                paramLabel = "SAVEPOINT",
+                description = "Exports this savepoint, without using the cluster.")
+        SavepointAddress address;
+
+        @Option(
+                names = "--output-directory",
+                required = true,
+                paramLabel = "DIRECTORY",
+                description =
+                        "Gets one file per key group. Commands with the same directory share the work, and continue it.")
+        Path outputDirectory;
+
+        @Option(names = "--key-groups", paramLabel = "FIRST-LAST", description = "Exports only these.")
+        @Nullable
+        String keyGroups;
+    }
+
     @Command(name = "export", description = "Prints all state and timers of one checkpoint as JSON Lines.")
-    void exportState(@Mixin ClusterTarget target, @Mixin ClassPathOption classPath) throws IOException {
+    void exportState(
+            @Mixin ClusterTarget target,
+            @Mixin ClassPathOption classPath,
+            @Mixin SavepointAccessOption accessOption,
+            @ArgGroup(exclusive = false) @Nullable SavepointExport export)
+            throws IOException {
         JobGraph graph = target.loadJob(classPath.classPaths);
-        target.runOperation(client -> new StateExporter(client, graph).exportState(STANDARD_OUTPUT));
+        if (export == null) {
+            target.runOperation(client -> new StateExporter(client, graph).exportState(STANDARD_OUTPUT));
+            return;
+        }
+        SavepointStorage storage = export.address.openStorage(accessOption.createAccess(target.loadConfiguration()));
+        var progress = new SavepointExporter(storage, graph, export.outputDirectory).exportKeyGroups(export.keyGroups);
+        System.out.printf(
+                "%s has %d of %d key groups.%n",
+                export.outputDirectory, progress.exportedCount(), progress.keyGroupCount());
     }
 
     @Command(name = "get", description = "Prints the state and timers of one key as JSON.")
@@ -53,12 +94,37 @@ public final class StateCommand {
             @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
                     boolean repeatsOutput,
             @Mixin ImportOptionsMixin importOptions,
+            @Option(
+                            names = "--work-directory",
+                            paramLabel = "DIRECTORY",
+                            description = "Converts the files to runs there first, which other machines can share.")
+                    @Nullable
+                    Path workDirectory,
+            @Option(
+                            names = "--convert-only",
+                            description = "Only takes part in that conversion, without using the cluster.")
+                    boolean convertsOnly,
             @Parameters(paramLabel = "PATH", arity = "1..*", description = "Files, or directories of files.")
                     List<Path> paths)
             throws IOException {
         JobGraph graph = target.loadJob(classPath.classPaths);
-        target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
-                .importFiles(paths, importOptions.toOptions()));
+        if (workDirectory != null
+                && paths.stream().anyMatch(path -> workDirectory
+                        .toAbsolutePath()
+                        .normalize()
+                        .startsWith(path.toAbsolutePath().normalize()))) {
+            throw new StartupException("--work-directory=%s must be outside the input".formatted(workDirectory));
+        } else if (!convertsOnly) {
+            target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
+                    .importFiles(paths, importOptions.toOptions(), workDirectory));
+        } else if (workDirectory == null) {
+            throw new StartupException("--convert-only needs --work-directory");
+        } else {
+            try (var files = new ExportFiles(paths, graph, importOptions.toOptions())) {
+                ConvertedImport.convertFiles(files, workDirectory).close();
+                System.out.printf("%s has %s.%n", workDirectory, files.describeCounts());
+            }
+        }
     }
 
     @Command(

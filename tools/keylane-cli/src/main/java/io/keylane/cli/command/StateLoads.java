@@ -6,6 +6,9 @@ import io.keylane.transfer.load.ExportFiles;
 import io.keylane.transfer.load.ImportGuard;
 import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.StateImporter;
+import io.keylane.transfer.load.StateSource;
+import io.keylane.transfer.savepoint.ConvertedImport;
+import io.keylane.transfer.savepoint.OffsetTranslation;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointRestorer;
 import io.keylane.transfer.savepoint.SavepointStorage;
@@ -22,18 +25,20 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
     static final String REPEAT_OUTPUT_DESCRIPTION =
             "Accepts that results of another instance of the job are published again.";
 
-    void importFiles(List<Path> paths, ImportOptions options) throws IOException {
+    void importFiles(List<Path> paths, ImportOptions options, @Nullable Path workDirectory) throws IOException {
         try (var source = new ExportFiles(paths, graph, options)) {
+            StateSource state = workDirectory == null ? source : ConvertedImport.convertFiles(source, workDirectory);
             OutputGuard guard =
                     new ImportGuard(client::describeOutput, jobName, graph, source.getHeader(), repeatsOutput);
-            new StateImporter(client, jobName, graph, source, replacesJob, guard).importState();
+            new StateImporter(client, jobName, graph, state, source.getPositions(), replacesJob, guard).importState();
             System.out.printf("Imported %s into job %s.%n", source.describeCounts(), jobName);
         }
     }
 
-    void restoreSavepoint(SavepointStorage storage, @Nullable Path workDirectory) throws IOException {
+    void restoreSavepoint(SavepointStorage storage, @Nullable Path workDirectory, OffsetTranslation translation)
+            throws IOException {
         SavepointManifest manifest = SavepointRestorer.restoreSavepoint(
-                client, jobName, graph, storage, workDirectory, replacesJob, repeatsOutput);
+                client, jobName, graph, storage, workDirectory, translation, replacesJob, repeatsOutput);
         System.out.printf(
                 "Restored job %s from checkpoint %s of %s.%n",
                 jobName, manifest.checkpoint(), Instant.ofEpochMilli(manifest.creationEpochMillis()));

@@ -36,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,9 @@ public final class ExportFiles implements ImportSource {
             int inputBytes,
             long entryCount,
             long skippedCount) {}
+
+    /** The lines of one file. Those of removed states are skipped. */
+    public record EntryCounts(long entryCount, long skippedCount) {}
 
     private record HeaderFile(Path path, ExportHeader header) {}
 
@@ -120,7 +124,6 @@ public final class ExportFiles implements ImportSource {
                 + (skippedCount == 0 ? "" : ", without %d of removed states".formatted(skippedCount));
     }
 
-    @Override
     public List<SourcePosition> getPositions() {
         return watermarks.positions();
     }
@@ -204,6 +207,42 @@ public final class ExportFiles implements ImportSource {
                         inputBytes);
     }
 
+    /** Returns a name for each file that changes with its size, its time and the meaning of its lines. */
+    public List<String> listFileIds() throws IOException {
+        String prefix = getProgressPrefix();
+        List<String> fileIds = new ArrayList<>();
+        for (Path file : files) {
+            fileIds.add(UUID.nameUUIDFromBytes((prefix + LineChunks.describeVersion(file)).getBytes(UTF_8))
+                    .toString());
+        }
+        return fileIds;
+    }
+
+    /** Passes the entries and the size of each chunk of one file to {@code visitor}. Thread-safe. It requires {@link #getKeyGroupCount}. */
+    public EntryCounts parseFile(int index, ObjIntConsumer<ShardEntries> visitor) throws IOException {
+        EntryParser parser = createParser(getWatermarks(getKeyGroupCount()));
+        var counts = new EntryCounts(0, 0);
+        try (var fileChunks = new LineChunks(List.of(files.get(index)))) {
+            for (LineChunks.Chunk chunk = fileChunks.readChunk(); chunk != null; chunk = fileChunks.readChunk()) {
+                ParsedChunk parsed = parseChunk(chunk, parser);
+                visitor.accept(parsed.entries(), parsed.inputBytes());
+                counts = new EntryCounts(
+                        counts.entryCount + parsed.entryCount(), counts.skippedCount + parsed.skippedCount());
+            }
+        }
+        return counts;
+    }
+
+    /** Takes the result of {@link #parseFile} for each file, and refuses truncated input. */
+    public void setEntryCounts(List<EntryCounts> countsByFile) {
+        entryCount = countsByFile.stream().mapToLong(EntryCounts::entryCount).sum();
+        skippedCount =
+                countsByFile.stream().mapToLong(EntryCounts::skippedCount).sum();
+        EntryCounts headerFileCounts = countsByFile.get(files.indexOf(headerPath));
+        headerFileEntryCount = headerFileCounts.entryCount + headerFileCounts.skippedCount;
+        checkEntryCount();
+    }
+
     @Override
     public void close() throws IOException {
         parsers.shutdownNow();
@@ -234,11 +273,15 @@ public final class ExportFiles implements ImportSource {
             if (chunk == null) {
                 break;
             }
-            var parser = new EntryParser(
-                    formats, keyGroupWatermarks, getEventTime(), header.checkpoint() != null, omittedStateIds);
+            EntryParser parser = createParser(keyGroupWatermarks);
             pendingChunks.addLast(parsers.submit(() -> parseChunk(chunk, parser)));
         }
         return !pendingChunks.isEmpty();
+    }
+
+    private EntryParser createParser(long[] watermarksByKeyGroup) {
+        return new EntryParser(
+                formats, watermarksByKeyGroup, getEventTime(), header.checkpoint() != null, omittedStateIds);
     }
 
     private ParsedChunk parseChunk(LineChunks.Chunk chunk, EntryParser parser) throws IOException {

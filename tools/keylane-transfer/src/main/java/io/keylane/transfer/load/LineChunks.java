@@ -140,9 +140,12 @@ final class LineChunks implements Closeable {
         close();
         Path file = files.get(fileIndex++);
         finishedFileBytes += Files.size(file);
-        earlierFilesChecksum.update(
-                (file.getFileName() + " " + Files.size(file) + " " + Files.getLastModifiedTime(file)).getBytes(UTF_8));
+        earlierFilesChecksum.update(describeVersion(file).getBytes(UTF_8));
         checksum.reset();
         offset = 0;
+    }
+
+    static String describeVersion(Path file) throws IOException {
+        return file.getFileName() + " " + Files.size(file) + " " + Files.getLastModifiedTime(file);
     }
 }

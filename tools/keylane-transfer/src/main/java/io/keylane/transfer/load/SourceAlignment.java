@@ -47,7 +47,7 @@ final class SourceAlignment {
             String identity = current == null ? position.identity() : current.identity();
             if (!position.identity().isEmpty() && !position.identity().equals(identity)) {
                 throw new StartupException(
-                        "The offset of %s belongs to identity='%s', but the job's input has identity='%s'"
+                        "The offset of %s belongs to identity='%s', but the job's input has identity='%s'. To restore a savepoint on a mirror of its input, pass --translate-offsets or --source-offsets"
                                 .formatted(name, position.identity(), identity));
             } else if (position.hasEnded() && !position.identity().equals(identity)) {
                 throw new StartupException(

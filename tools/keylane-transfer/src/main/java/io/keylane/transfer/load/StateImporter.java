@@ -51,11 +51,13 @@ public final class StateImporter {
     /** The job of an unfinished import of other input, or 0. */
     private int discardedJobId;
 
+    /** An identity in {@code sourcePositions} may be empty. */
     public StateImporter(
             ClusterClient client,
             String jobName,
             JobGraph graph,
             StateSource source,
+            List<SourcePosition> sourcePositions,
             boolean replacesJob,
             OutputGuard guard) {
         this.commandSchemas = StateSchema.describeGraph(graph);
@@ -67,7 +69,7 @@ public final class StateImporter {
         this.source = source;
         try {
             this.positions =
-                    SourceAlignment.alignPositions(source.getPositions(), PartitionDiscovery.discoverPartitions(graph));
+                    SourceAlignment.alignPositions(sourcePositions, PartitionDiscovery.discoverPartitions(graph));
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }

@@ -1,7 +1,6 @@
 package io.keylane.transfer.load;
 
 import io.keylane.protocol.EventTimeState;
-import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.transfer.editor.ErasedKeys;
 import java.io.Closeable;
@@ -10,10 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The state and the input positions from which a {@link StateImporter} creates a job. */
+/** The state from which a {@link StateImporter} creates a job. */
 public interface StateSource extends Closeable {
-    /** Returns the position of each partition. An identity may be empty. */
-    List<SourcePosition> getPositions();
 
     StateCatalog getCatalog();
 

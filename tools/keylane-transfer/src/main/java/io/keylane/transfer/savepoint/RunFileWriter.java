@@ -2,8 +2,10 @@ package io.keylane.transfer.savepoint;
 
 import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.storage.savepoint.RunCodec;
 import io.keylane.storage.savepoint.SavedRunReader;
+import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,18 @@ final class RunFileWriter implements Closeable {
                 partialFile,
                 Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+
+    /** Writes a run of this process. {@code pageReader} returns the page that starts at a part index. The caller syncs the directory. */
+    static SavedRun writeRun(Path directory, int shard, RunSummary run, DataKey key, IntFunction<RunPage> pageReader)
+            throws IOException {
+        try (RunFileWriter file = create(RunFile.getPath(directory, shard, run.runId()), run.runId(), key, null)) {
+            while (!file.isComplete()) {
+                file.appendPage(pageReader.apply(file.getNextPartIndex()));
+            }
+            file.finishFile();
+            return SavedRun.create(run, file.getFileBytes(), null);
+        }
     }
 
     /** Starts with the intact parts of {@code earlierFile}, if that exists. */

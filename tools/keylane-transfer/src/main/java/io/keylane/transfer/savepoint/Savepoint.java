@@ -2,7 +2,6 @@ package io.keylane.transfer.savepoint;
 
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
-import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.transfer.load.StateSource;
 import java.io.IOException;
@@ -58,11 +57,6 @@ public interface Savepoint extends StateSource {
 
     /** Reads all blocks, which verifies their checksums. */
     void verifyBlocks() throws IOException;
-
-    @Override
-    default List<SourcePosition> getPositions() {
-        return getManifest().sourceOffsets();
-    }
 
     @Override
     default StateCatalog getCatalog() {

@@ -229,14 +229,7 @@ final class SavepointDirectory extends SavepointStorage {
         @Override
         public SavedRun writeRun(int shard, RunSummary run, DataKey key, IntFunction<RunPage> pageReader)
                 throws IOException {
-            try (RunFileWriter file =
-                    RunFileWriter.create(RunFile.getPath(directory, shard, run.runId()), run.runId(), key, null)) {
-                while (!file.isComplete()) {
-                    file.appendPage(pageReader.apply(file.getNextPartIndex()));
-                }
-                file.finishFile();
-                return SavedRun.create(run, file.getFileBytes(), null);
-            }
+            return RunFileWriter.writeRun(directory, shard, run, key, pageReader);
         }
 
         @Override

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventTime null in a savepoint of the first release
  * @param formerPartitionCounts null or empty unless a source has added partitions that its readers may not have passed
  * @param pendingErasures the {@link PendingErasures}, or null if there is none
+ * @param offsetFingerprints null unless the savepoint is portable
  */
 public record SavepointManifest(
         String job,
@@ -43,7 +44,8 @@ public record SavepointManifest(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
         Map<String, List<Integer>> formerPartitionCounts,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pendingErasures) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pendingErasures,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<OffsetFingerprint> offsetFingerprints) {
     static final String FILE_NAME = "manifest.json";
 
     private static final int FORMAT_VERSION = 4;
@@ -95,7 +97,8 @@ public record SavepointManifest(
                 eventTime,
                 newRuns,
                 formerPartitionCounts,
-                newPendingErasures);
+                newPendingErasures,
+                offsetFingerprints);
     }
 
     void writeManifest(Path directory) throws IOException {

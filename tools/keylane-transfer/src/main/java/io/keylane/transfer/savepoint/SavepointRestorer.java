@@ -10,6 +10,7 @@ import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.OperatorConnections;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.load.ClaimGuard;
 import io.keylane.transfer.load.OutputGuard;
@@ -17,6 +18,7 @@ import io.keylane.transfer.load.StateImporter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class SavepointRestorer {
             JobGraph graph,
             SavepointStorage storage,
             @Nullable Path workDirectory,
+            OffsetTranslation translation,
             boolean replacesJob,
             boolean repeatsOutput)
             throws IOException {
@@ -51,16 +54,20 @@ public final class SavepointRestorer {
 
             Function<Destination, OutputSuccession> successionFactory = destination -> new OutputSuccession(
                     destination, manifest.jobInstanceId(), manifest.checkpoint(), manifest.streamCount());
+            List<SourcePosition> positions = translation.translatePositions(manifest, graph);
             OutputGuard guard = repeatsOutput
                     ? createRecordingGuard(client, graph, successionFactory)
-                    : OutputGuard.continueOutput(client, graph, manifest.sourceOffsets(), successionFactory);
+                    : OutputGuard.continueOutput(client, graph, positions, successionFactory);
+            if (!repeatsOutput && !positions.equals(manifest.sourceOffsets())) {
+                guard = new MirrorGuard(guard, graph, manifest);
+            }
             // Erasures rewrite a listed savepoint, so a refused one must not be listed. None runs beside an unfinished
             // restore.
             OutputGuard registeringGuard = new ClaimGuard(
                             guard, client::describeOutput, jobName, graph, manifest.jobInstanceId(), repeatsOutput)
                     .withExistingOutput(graph)
                     .withFinalAction(() -> registerSavepoint(client, jobName, storage, manifest));
-            new StateImporter(client, jobName, graph, source, replacesJob, registeringGuard).importState();
+            new StateImporter(client, jobName, graph, source, positions, replacesJob, registeringGuard).importState();
             return manifest;
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);

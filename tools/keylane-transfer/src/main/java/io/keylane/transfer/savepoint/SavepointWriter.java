@@ -3,6 +3,7 @@ package io.keylane.transfer.savepoint;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
+import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
@@ -11,6 +12,7 @@ import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +50,11 @@ public final class SavepointWriter {
         storage.prepareCreation();
     }
 
-    public SavepointManifest writeSavepoint() throws IOException {
+    /** With a {@code portableGraph}, it stores the fingerprints of the offsets in that job's sources. */
+    public SavepointManifest writeSavepoint(@Nullable JobGraph portableGraph) throws IOException {
         try (SavepointUpdate.Creation creation = storage.beginCreation(base)) {
             return PinnedScan.runScan(client, scanner -> {
-                SavepointManifest manifest = copyCheckpoint(scanner.getCheckpoint(), creation);
+                SavepointManifest manifest = copyCheckpoint(scanner.getCheckpoint(), creation, portableGraph);
                 // An erasure waits for the pin, and then needs the manifest.
                 creation.update().commitManifest(manifest);
                 return manifest;
@@ -66,9 +69,12 @@ public final class SavepointWriter {
         return copiedBytes.get();
     }
 
-    private SavepointManifest copyCheckpoint(PinnedCheckpoint pin, SavepointUpdate.Creation creation)
+    private SavepointManifest copyCheckpoint(
+            PinnedCheckpoint pin, SavepointUpdate.Creation creation, @Nullable JobGraph portableGraph)
             throws IOException {
         String jobName = waitUntilPublished(pin.checkpoint());
+        List<OffsetFingerprint> fingerprints =
+                portableGraph == null ? null : OffsetFingerprint.computeFingerprints(portableGraph, pin.positions());
         // Before the first run, because an interrupted savepoint holds state too.
         new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
         creation.transfer().shareBaseRuns();
@@ -97,7 +103,8 @@ public final class SavepointWriter {
                 pin.eventTime(),
                 runs,
                 pin.formerPartitionCounts(),
-                null);
+                null,
+                fingerprints);
     }
 
     private DownloadedShards copyShards(TransferPlan plan, RunTransfer transfer) throws IOException {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Visits the live entries of a pinned checkpoint on the calling thread. A range has one page in flight or queued, so
@@ -102,11 +103,15 @@ public final class CheckpointScanner {
     }
 
     static void visitEntries(byte[] entries, EntryVisitor visitor) throws IOException {
+        visitEntries(entries, key -> false, visitor);
+    }
+
+    static void visitEntries(byte[] entries, Predicate<byte[]> isOmitted, EntryVisitor visitor) throws IOException {
         EntryCursor cursor = new EntryCursor();
         for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
             cursor.readEntry(reader);
             byte[] key = Arrays.copyOfRange(entries, cursor.getKeyOffset(), cursor.getCellOffset());
-            if (!StorageKeys.isInternal(key)) {
+            if (!StorageKeys.isInternal(key) && !isOmitted.test(key)) {
                 byte[] value = Arrays.copyOfRange(entries, cursor.getValueOffset(), reader.getPosition());
                 visitor.visitEntry(new StateEntry(StorageKeys.decodeKey(key), value, cursor.getExpiry()));
             }

@@ -92,22 +92,27 @@ final class StateQuery {
         generator.writeRaw('\n');
     }
 
-    private EventTimeState readEventTime() throws IOException {
+    static ShardRange createWatermarkRange(int shard) {
         byte[] key = StorageKeys.getFragmentWatermarkKey();
+        return new ShardRange(shard, key, StorageKeys.getPrefixEnd(key));
+    }
+
+    /** {@code page} is from {@link #createWatermarkRange}. */
+    static void addWatermarks(StoredFragmentWatermarks stored, int shard, byte[] page) {
+        if (page.length > 0) {
+            EntryCursor entry = new EntryCursor();
+            entry.readEntry(new ByteReader(page));
+            stored.addCell(shard, new ByteReader(page, entry.getCellOffset(), page.length - entry.getCellOffset()));
+        }
+    }
+
+    private EventTimeState readEventTime() throws IOException {
         var stored = new StoredFragmentWatermarks();
         scanner.scanPages(
                 IntStream.range(0, checkpoint.keyGroupWatermarks().length)
-                        .mapToObj(shard -> new ShardRange(shard, key, StorageKeys.getPrefixEnd(key)))
+                        .mapToObj(StateQuery::createWatermarkRange)
                         .toList(),
-                (shard, entries, isLast) -> {
-                    if (entries.length > 0) {
-                        EntryCursor entry = new EntryCursor();
-                        entry.readEntry(new ByteReader(entries));
-                        stored.addCell(
-                                shard,
-                                new ByteReader(entries, entry.getCellOffset(), entries.length - entry.getCellOffset()));
-                    }
-                });
+                (shard, page, isLast) -> addWatermarks(stored, shard, page));
         return stored.raiseWatermarks(checkpoint.eventTime(), checkpoint.catalog(), checkpoint.keyGroupWatermarks());
     }
 

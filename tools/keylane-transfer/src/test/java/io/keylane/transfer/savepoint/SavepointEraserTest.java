@@ -124,6 +124,7 @@ class SavepointEraserTest {
                         null,
                         runs,
                         null,
+                        null,
                         null)
                 .writeManifest(directory);
     }

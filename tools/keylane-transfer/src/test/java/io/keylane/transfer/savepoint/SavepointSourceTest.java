@@ -69,6 +69,7 @@ class SavepointSourceTest {
                         PIN.eventTime(),
                         null,
                         null,
+                        null,
                         null)
                 .writeManifest(directory);
     }

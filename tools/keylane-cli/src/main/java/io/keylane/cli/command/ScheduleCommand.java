@@ -1,0 +1,117 @@
+package io.keylane.cli.command;
+
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.Polling;
+import io.keylane.api.JobGraph;
+import io.keylane.node.StartupException;
+import io.keylane.node.config.SettingParsers;
+import io.keylane.storage.object.ObjectStoreException;
+import io.keylane.transfer.savepoint.RegisteredSavepoints;
+import io.keylane.transfer.savepoint.SavepointAddress;
+import io.keylane.transfer.savepoint.SavepointManifest;
+import io.keylane.transfer.savepoint.SavepointSeries;
+import io.keylane.transfer.savepoint.SavepointStorage;
+import io.keylane.transfer.savepoint.SavepointWriter;
+import io.keylane.transfer.state.PinnedScan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "schedule",
+        description = "Takes incremental savepoints at an interval and deletes the old ones, until it is interrupted.")
+final class ScheduleCommand implements Callable<Integer> {
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
+
+    static final class IntervalConverter implements CommandLine.ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            try {
+                return SettingParsers.createDurationParser("1s", "8760h").apply(text);
+            } catch (IllegalArgumentException exception) {
+                throw new CommandLine.TypeConversionException(exception.getMessage());
+            }
+        }
+    }
+
+    @Mixin
+    ClusterTarget target;
+
+    @Mixin
+    SavepointAccessOption accessOption;
+
+    @Mixin
+    PortableOption portableOption;
+
+    @Option(
+            names = "--interval",
+            paramLabel = "DURATION",
+            converter = IntervalConverter.class,
+            description = "Such as 30m or 6h. Without it, the command takes one savepoint and exits, as for cron.")
+    @Nullable
+    Duration interval;
+
+    @Option(
+            names = "--keep",
+            required = true,
+            paramLabel = "COUNT",
+            description = "The number of complete savepoints to keep.")
+    int keptCount;
+
+    @Parameters(
+            paramLabel = "PARENT",
+            description = "The directory or s3://BUCKET/PREFIX that contains the savepoints.")
+    SavepointAddress parentAddress;
+
+    /** A failure of the first round ends the command, because its likely cause is a wrong argument. */
+    @Override
+    public Integer call() throws IOException {
+        if (keptCount < 1) {
+            throw new StartupException("--keep=%d must be at least 1".formatted(keptCount));
+        }
+        SavepointStorage parent = parentAddress.openStorage(accessOption.createAccess(target.loadConfiguration()));
+        JobGraph graph = portableOption.loadJob(target);
+        long startNanos = System.nanoTime();
+        target.runOperation(client -> runRound(client, parent, graph));
+        for (Duration delay = interval; interval != null && delay != null; ) {
+            Polling.sleepFor(Duration.ofNanos(Math.max(0, startNanos + delay.toNanos() - System.nanoTime())));
+            startNanos = System.nanoTime();
+            try {
+                target.runOperation(client -> runRound(client, parent, graph));
+                delay = interval;
+            } catch (IOException | UncheckedIOException | StartupException | ClusterUnavailableException exception) {
+                delay = Collections.min(List.of(interval, MAX_RETRY_DELAY));
+                System.err.printf(
+                        "The savepoint has failed, and is repeated within %d s: %s%n",
+                        delay.toSeconds(), ObjectStoreException.describeFailure(exception));
+            }
+        }
+        return 0;
+    }
+
+    private void runRound(ClusterClient client, SavepointStorage parent, @Nullable JobGraph graph) throws IOException {
+        var series = new SavepointSeries(
+                parent, PinnedScan.describeCheckpoint(client).jobInstanceId());
+        SavepointStorage storage = series.selectNext(Instant.now());
+        var writer = new SavepointWriter(client, storage, series.findBase(), null);
+        SavepointManifest manifest = writer.writeSavepoint(graph);
+        System.out.printf(
+                "Saved checkpoint %s as %s, and copied %d bytes.%n",
+                manifest.checkpoint(), storage, writer.getCopiedBytes());
+        for (SavepointStorage expired : series.listExpired(keptCount)) {
+            new RegisteredSavepoints(client, manifest.job()).deleteSavepoint(expired);
+            System.out.printf("Deleted %s.%n", expired);
+        }
+    }
+}
