@@ -119,6 +119,7 @@ final class BucketUpdate implements SavepointUpdate {
         if (!tryWriteManifest(manifest, runs)) {
             pool.store().deleteObject(references);
             pool.store().deleteObject(replacedReferences.get(replacedReferences.size() - 1));
+            pool.collectGarbage();
             throw new ConflictException(savepoint);
         }
         for (ObjectName replaced : replacedReferences) {

@@ -1,0 +1,139 @@
+package io.keylane.transfer.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.node.config.Configuration;
+import io.keylane.node.config.ConfigurationFile;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.format.Entries;
+import io.keylane.s3server.LocalS3Server;
+import io.keylane.storage.object.ObjectName;
+import io.keylane.storage.object.ObjectStoreAccess;
+import io.keylane.storage.object.ObjectStoreSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Interleaves commands on savepoints that share a {@link RunPool}, on an S3 server on loopback. */
+class BucketUpdateTest {
+    @TempDir
+    Path directory;
+
+    private LocalS3Server server;
+    private SavepointBucket first;
+    private SavepointBucket second;
+
+    @BeforeEach
+    void startServer() throws Exception {
+        server = new LocalS3Server(directory.resolve("server"), Integer.getInteger("keylane.s3-port", 0));
+        Configuration configuration = ConfigurationFile.fromOverrides(server.createSettings(), ObjectStoreSettings.ALL);
+        var access = new SavepointAccess(ObjectStoreAccess.fromConfiguration(configuration), OperatorKeys.NONE);
+        first = new SavepointBucket(new ObjectName(LocalS3Server.BUCKET, "first"), access);
+        second = new SavepointBucket(new ObjectName(LocalS3Server.BUCKET, "second"), access);
+    }
+
+    @AfterEach
+    void stopServer() throws Exception {
+        server.stopServer();
+    }
+
+    @Test
+    void keepsUploadsOfRunningCommandWhenAnotherSavepointIsDeleted() throws IOException {
+        createSavepoint(first);
+        SavepointUpdate update = second.beginCreation(null).update();
+        SavepointManifest manifest = writeRuns(update);
+
+        first.deleteSavepoint();
+        update.commitManifest(manifest);
+
+        verifyOnlySavepoint(second);
+    }
+
+    @Test
+    void keepsSharedRunWhenBaseIsDeletedDuringIncrement() throws IOException {
+        SavepointManifest manifest = createSavepoint(first);
+        SavepointUpdate update =
+                second.beginCreation(SavepointBase.readBase(first)).update();
+
+        first.deleteSavepoint();
+        update.commitManifest(manifest);
+
+        verifyOnlySavepoint(second);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void commitsOneOfTwoConcurrentRewrites(int winnerIndex) throws IOException {
+        createSavepoint(first);
+        List<SavepointUpdate> updates = List.of(first.beginUpdate(Duration.ZERO), first.beginUpdate(Duration.ZERO));
+        List<SavepointManifest> manifests = List.of(writeRuns(updates.get(0)), writeRuns(updates.get(1)));
+
+        updates.get(winnerIndex).commitManifest(manifests.get(winnerIndex));
+
+        assertThatThrownBy(() -> updates.get(1 - winnerIndex).commitManifest(manifests.get(1 - winnerIndex)))
+                .isInstanceOf(SavepointUpdate.ConflictException.class);
+        verifyOnlySavepoint(first);
+    }
+
+    @Test
+    void refusesCommitOfSavepointThatWasDeletedMeanwhile() throws IOException {
+        SavepointUpdate update = first.beginCreation(null).update();
+        first.deleteSavepoint();
+        SavepointManifest manifest = writeRuns(update);
+
+        assertThatThrownBy(() -> update.commitManifest(manifest)).isInstanceOf(SavepointUpdate.ConflictException.class);
+        assertThat(server.listFiles("")).isEmpty();
+    }
+
+    private void verifyOnlySavepoint(SavepointBucket storage) throws IOException {
+        try (Savepoint savepoint = Savepoint.open(storage)) {
+            savepoint.verifyBlocks();
+        }
+        assertThat(server.listFiles(RunPool.DIRECTORY_NAME)).hasSize(1);
+    }
+
+    private SavepointManifest createSavepoint(SavepointBucket storage) throws IOException {
+        SavepointUpdate update = storage.beginCreation(null).update();
+        SavepointManifest manifest = writeRuns(update);
+        update.commitManifest(manifest);
+        return manifest;
+    }
+
+    private SavepointManifest writeRuns(SavepointUpdate update) throws IOException {
+        ByteWriter entries = new ByteWriter();
+        Entries.writeKey(entries, new byte[] {9}, 0, 1);
+        Entries.writeCell(entries, new byte[1], 0, 1, Long.MAX_VALUE);
+        try (var store = new TemporaryStore(directory.resolve("store"))) {
+            store.addEntries(0, entries.toByteArray());
+            var runs = new SavepointRuns(
+                    store.getFormatVersion(),
+                    List.of(store.saveRuns(0, (run, pageReader) -> update.writeRun(0, run, DataKey.NONE, pageReader))),
+                    null);
+            return new SavepointManifest(
+                    "job",
+                    "instance",
+                    CheckpointId.INITIAL,
+                    0,
+                    0,
+                    List.of(),
+                    StateCatalog.EMPTY,
+                    new long[1],
+                    runs.sumShardBytes(),
+                    null,
+                    runs,
+                    null,
+                    null,
+                    null);
+        }
+    }
+}
