@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.run.HashedTables;
 import io.keylane.store.key.KeyHasher;
 import io.keylane.store.run.FilterCache;
 import io.keylane.store.run.IndexCache;
@@ -136,7 +137,7 @@ final class RunRegistry {
     }
 
     long getCachedTableBytes() {
-        return sumOverSlices(RunSlice::getCachedTableBytes);
+        return sumOverSlices(RunSlice::getCachedTableBytes) + allocatedRuns.stream().mapToLong(HashedTables::sumCopyBytes).sum();
     }
 
     private long sumOverSlices(ToLongFunction<RunSlice> function) {

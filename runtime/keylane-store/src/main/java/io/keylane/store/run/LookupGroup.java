@@ -1,5 +1,6 @@
 package io.keylane.store.run;
 
+import io.keylane.api.state.State;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
@@ -46,6 +47,10 @@ public final class LookupGroup {
 
     public boolean hasCell(int key) {
         return cellLengths[key] != 0;
+    }
+
+    boolean hasExpiringCell(int key) {
+        return hasCell(key) && Entries.readExpiry(cells.getArray(), cellOffsets[key]) != State.NO_EXPIRY;
     }
 
     /** Replaces the key's cell, if it has one that is expired at {@code watermark}, with a tombstone. */

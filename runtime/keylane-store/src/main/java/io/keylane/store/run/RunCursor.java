@@ -22,6 +22,7 @@ public final class RunCursor extends SortedCursor {
 
     private byte @Nullable [] lowerBound;
     private int tableNumber;
+private int lastTableNumber;
     private byte[] index = Keys.EMPTY;
     private int nextBlock;
 
@@ -37,6 +38,7 @@ public final class RunCursor extends SortedCursor {
     private RunCursor(Run run, byte[] fromKey) {
         this.run = run;
         lowerBound = fromKey;
+lastTableNumber = run.tables.length - 1;
         keyArray = new byte[64];
         readAheadBytes = fromKey.length == 0 ? MAX_READ_BYTES : 0;
         tableNumber = SparseIndex.findPart(run.tableIndex, fromKey, 0, fromKey.length);
@@ -81,6 +83,14 @@ public final class RunCursor extends SortedCursor {
         RunCursor cursor = new RunCursor(run, Keys.EMPTY);
         cursor.tableNumber = -1;
         cursor.readsWholeTables = true;
+        return cursor;
+    }
+
+    /** As {@link #openCursor}, for the entries of one table. */
+    static RunCursor openTableCursor(Run run, int tableNumber) {
+        RunCursor cursor = openCursor(run);
+        cursor.tableNumber = tableNumber - 1;
+        cursor.lastTableNumber = tableNumber;
         return cursor;
     }
 
@@ -196,8 +206,8 @@ public final class RunCursor extends SortedCursor {
         // Releases a loaded value.
         cellArray = Keys.EMPTY;
         isValueDeferred = false;
-        if (tableNumber < 0 || nextBlock == SparseIndex.getPartCount(index)) {
-            if (tableNumber + 1 == run.tables.length) {
+        if (index.length == 0 || nextBlock == SparseIndex.getPartCount(index)) {
+            if (tableNumber == lastTableNumber) {
                 return false;
             }
             openTable(run.tables[++tableNumber]);

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up many keys in one table each, with one batch of reads for missing indexes and one for blocks. Not thread-safe. */
 final class TableLookups {
-    private final IndexSearches searches = new IndexSearches();
+    private static final long FINISHED = -1;
+
+private final HashedLookups hashedLookups = new HashedLookups();
+private final IndexSearches searches = new IndexSearches();
     private final BlockReader blocks = new BlockReader();
     private final RangeBatch ranges = new RangeBatch(LookupGroup.MAX_KEY_COUNT);
 
-    /** For each lookup, the start and the end of its block in the high and low halves, or 0 until they are known. */
+    /** For each lookup, the start and the end of its block in the high and low halves, 0 until they are known, or {@link #FINISHED}. */
     private final long[] blockRanges = new long[LookupGroup.MAX_KEY_COUNT];
 
     private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
@@ -34,7 +37,7 @@ final class TableLookups {
             cachedTables[lookup] = tableCache.accessTable(number - slice.firstTable);
         }
         CompactIndex index = slice.index;
-        if (index != null) {
+        if (index != null && table.hashedCopy == null) {
             blockRanges[lookup] = index.findBlock(
                     number - slice.firstTable,
                     table.dataBytes,
@@ -52,9 +55,9 @@ final class TableLookups {
      */
     void findCells(DataFile file, IndexCache cache, LookupGroup keys, int[] keyNumbers, Table[] tables, long maxBytes) {
         try {
-            findRemainingBlocks(cache, keys, keyNumbers, tables);
-
-            for (int lookup = 0; lookup < tables.length; lookup++) {
+            hashedLookups.findCells(keys, keyNumbers, tables, lookup -> blockRanges[lookup] = FINISHED);
+findRemainingBlocks(cache, keys, keyNumbers, tables); for (int lookup = 0; lookup < tables.length; lookup++) {
+if (blockRanges[lookup] == FINISHED) { continue; }
                 if (lookup > 0 && ranges.getByteCount() + keys.cells.getSize() >= maxBytes) {
                     keys.keyCount = keyNumbers[lookup];
                     break;
