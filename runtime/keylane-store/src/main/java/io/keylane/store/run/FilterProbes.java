@@ -17,9 +17,12 @@ final class FilterProbes {
             sum += groups[key].runCount;
         }
         for (int key = 0; key < keyCount; key++) {
+            sum += groups[key].prefetchRow(hashes[key]);
+        }
+        for (int key = 0; key < keyCount; key++) {
             RunGroup group = groups[key];
             for (int age = group.getInterleavedCount(); age < group.runCount; age++) {
-                sum += group.filters[age].length;
+                sum += group.filters[age][BloomFilter.getWordIndex(group.filters[age], hashes[key])];
             }
         }
         for (int key = 0; key < keyCount; key++) {

@@ -81,6 +81,15 @@ abstract class InterleavedFilters {
         }
     }
 
+    /** Loads the start, the middle and the end of the key's row. The caller must consume the result. */
+    final long prefetchRow(long hash) {
+        if (interleavedCount == 0) {
+            return 0;
+        }
+        int start = (int) (((hash >>> Integer.SIZE) * rowCount) >>> Integer.SIZE) * rowWordCount;
+        return words[start] + words[start + rowWordCount / 2] + words[start + rowWordCount - 1];
+    }
+
     /** Sets bit {@code i} if filter {@code i} excludes the key. {@code filterCount} is from {@link #getInterleavedCount}. */
     final long findExcludingFilters(int filterCount, long hash, long firstMask, long secondMask) {
         long position = (hash >>> Integer.SIZE) * rowCount;
