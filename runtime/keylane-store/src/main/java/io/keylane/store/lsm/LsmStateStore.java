@@ -129,8 +129,7 @@ public final class LsmStateStore implements StateStore {
         for (int index = 0; index < Flusher.TASK_COUNT; index++) {
             threads.startTask("flush-" + index, flusher.createTask(index));
         }
-        threads.startTask("hashing", new TableHashing(context));
-threads.startTask("purge", purger);
+        threads.startTask("purge", purger);
         threads.startTask("commit", committer);
         threads.startTask("maintenance", new Maintenance(context, writeBuffer, compactor));
     }

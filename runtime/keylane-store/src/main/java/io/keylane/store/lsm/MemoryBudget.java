@@ -78,11 +78,6 @@ record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSi
                 (int) Math.min(PAGE_BLOCK_BYTES, Math.max(Math.max(256, sizes.minBlockBytes()), offHeapBytes >> 14)));
     }
 
-    /** Hashed copies of tables exist only while the entry cache is unused, and take its initial share. */
-    long getMaxHashedTableBytes() {
-        return offHeapBytes / 5;
-    }
-
     /** The off-heap budget is most of the memory that the page cache would otherwise have. */
     boolean exceedsPageCache(long storeDataBytes) {
         return storeDataBytes > sizes.cachedDataRatio() * offHeapBytes;

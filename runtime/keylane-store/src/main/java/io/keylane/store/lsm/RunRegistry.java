@@ -1,6 +1,5 @@
 package io.keylane.store.lsm;
 
-import io.keylane.store.run.HashedTables;
 import io.keylane.store.key.KeyHasher;
 import io.keylane.store.run.FilterCache;
 import io.keylane.store.run.IndexCache;
@@ -137,7 +136,7 @@ final class RunRegistry {
     }
 
     long getCachedTableBytes() {
-        return sumOverSlices(RunSlice::getCachedTableBytes) + allocatedRuns.stream().mapToLong(HashedTables::sumCopyBytes).sum();
+        return sumOverSlices(RunSlice::getCachedTableBytes);
     }
 
     private long sumOverSlices(ToLongFunction<RunSlice> function) {

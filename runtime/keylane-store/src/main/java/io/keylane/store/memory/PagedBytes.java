@@ -33,17 +33,6 @@ public final class PagedBytes {
         return pool.getSlab(page).getLong(pool.getSlabOffset(page) + (offset & (pool.getPageBytes() - 1)));
     }
 
-    /** {@code offset} is a multiple of 4. */
-    public int getInt(int offset) {
-        int page = pages[offset >>> pool.getPageShift()];
-        return pool.getSlab(page).getInt(pool.getSlabOffset(page) + (offset & (pool.getPageBytes() - 1)));
-    }
-
-    /** Loads what an access at {@code offset} reads before its page. The caller must consume the result. */
-    public int prefetchPageNumber(int offset) {
-        return pages[offset >>> pool.getPageShift()];
-    }
-
     /** Copies {@code byteCount} bytes from {@code offset} on to the start of {@code target}. */
     public void getBytes(int offset, byte[] target, int byteCount) {
         copyBytes(offset, target, 0, byteCount, false);

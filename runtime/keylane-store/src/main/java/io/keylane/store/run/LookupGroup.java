@@ -1,6 +1,5 @@
 package io.keylane.store.run;
 
-import io.keylane.api.state.State;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
@@ -47,10 +46,6 @@ public final class LookupGroup {
 
     public boolean hasCell(int key) {
         return cellLengths[key] != 0;
-    }
-
-    boolean hasExpiringCell(int key) {
-        return hasCell(key) && Entries.readExpiry(cells.getArray(), cellOffsets[key]) != State.NO_EXPIRY;
     }
 
     /** Replaces the key's cell, if it has one that is expired at {@code watermark}, with a tombstone. */

@@ -23,7 +23,7 @@ public final class Run {
     /** Approximate heap sizes of the objects of a run, a table, a section and a slice. */
     private static final int RUN_OBJECT_BYTES = 800;
 
-    private static final int TABLE_OBJECT_BYTES = 68;
+    private static final int TABLE_OBJECT_BYTES = 60;
     private static final int SECTION_OBJECT_BYTES = 120;
     private static final int SLICE_OBJECT_BYTES = 120;
 
@@ -288,7 +288,6 @@ public final class Run {
     static void freeTables(DataFile file, IndexCache indexes, List<Table> tables) {
         for (Table table : tables) {
             indexes.removeIndex(table);
-table.dropHashedCopy();
             file.freeExtent(table.address, table.byteCount);
         }
     }

@@ -22,7 +22,6 @@ public final class RunCursor extends SortedCursor {
 
     private byte @Nullable [] lowerBound;
     private int tableNumber;
-private int lastTableNumber;
     private byte[] index = Keys.EMPTY;
     private int nextBlock;
 
@@ -38,7 +37,6 @@ private int lastTableNumber;
     private RunCursor(Run run, byte[] fromKey) {
         this.run = run;
         lowerBound = fromKey;
-lastTableNumber = run.tables.length - 1;
         keyArray = new byte[64];
         readAheadBytes = fromKey.length == 0 ? MAX_READ_BYTES : 0;
         tableNumber = SparseIndex.findPart(run.tableIndex, fromKey, 0, fromKey.length);
@@ -83,14 +81,6 @@ lastTableNumber = run.tables.length - 1;
         RunCursor cursor = new RunCursor(run, Keys.EMPTY);
         cursor.tableNumber = -1;
         cursor.readsWholeTables = true;
-        return cursor;
-    }
-
-    /** As {@link #openCursor}, for the entries of one table. */
-    static RunCursor openTableCursor(Run run, int tableNumber) {
-        RunCursor cursor = openCursor(run);
-        cursor.tableNumber = tableNumber - 1;
-        cursor.lastTableNumber = tableNumber;
         return cursor;
     }
 
@@ -206,8 +196,8 @@ lastTableNumber = run.tables.length - 1;
         // Releases a loaded value.
         cellArray = Keys.EMPTY;
         isValueDeferred = false;
-        if (index.length == 0 || nextBlock == SparseIndex.getPartCount(index)) {
-            if (tableNumber == lastTableNumber) {
+        if (tableNumber < 0 || nextBlock == SparseIndex.getPartCount(index)) {
+            if (tableNumber + 1 == run.tables.length) {
                 return false;
             }
             openTable(run.tables[++tableNumber]);

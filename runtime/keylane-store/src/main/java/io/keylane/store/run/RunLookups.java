@@ -48,7 +48,7 @@ public final class RunLookups {
             tableLookups.findCells(file, indexes, keys, openKeys, tables, maxBytes);
         }
         for (int key = 0; key < keys.keyCount; key++) {
-            if (groups[key] != RunGroup.EMPTY && keys.hasExpiringCell(key)) {
+            if (groups[key] != RunGroup.EMPTY && keys.hasCell(key)) {
                 keys.deleteExpiredCell(key, groups[key].slices[ages[key]].run.getReclaimedExpiry());
             }
             if (groups[key] != RunGroup.EMPTY && demands.apply(key).drawSample()) {

@@ -46,8 +46,6 @@ public final class RunSlice {
                 .mapToLong(section -> section.wholeWordCount)
                 .sum();
         indexBytes = getTables().stream().mapToLong(Table::getIndexBytes).sum() / SPARSE_BYTES_PER_COMPACT_BYTE;
-        int tableKeyCount = (int) (estimateKeyCount() / getTables().size());
-        getTables().forEach(table -> table.breakEvenLookupCount += tableKeyCount / HashedTables.ENTRIES_PER_LOOKUP);
     }
 
     List<Section> getSections() {

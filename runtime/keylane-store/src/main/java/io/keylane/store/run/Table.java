@@ -1,6 +1,5 @@
 package io.keylane.store.run;
 
-import io.keylane.store.memory.PagedBytes;
 import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.Extent;
@@ -27,15 +26,6 @@ final class Table extends Extent {
     /** A hint for eviction, so races are harmless. */
     boolean isReferenced;
 
-    /** See {@link HashedTables}. One task changes it in a read epoch, so never while the table is freed. */
-    volatile @Nullable PagedBytes hashedCopy;
-
-    /** The lookups since {@link HashedTables} reset the count. A hint, so races are harmless. */
-    int lookupCount;
-
-    /** The lookups that cost as much as building the hashed copy. */
-    int breakEvenLookupCount;
-
     Table(long address, int dataBytes, int indexBytes, int salt) {
         super(address, dataBytes + indexBytes);
         this.dataBytes = dataBytes;
@@ -57,13 +47,6 @@ final class Table extends Extent {
             isReferenced = true;
         }
         return cachedIndex;
-    }
-
-    void dropHashedCopy() {
-        PagedBytes copy = hashedCopy;
-        if (copy != null) {
-            copy.truncateBytes(0, empty -> hashedCopy = null);
-        }
     }
 
     /** Includes the checksum. */

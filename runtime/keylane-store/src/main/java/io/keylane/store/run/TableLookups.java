@@ -9,14 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up many keys in one table each, with one batch of reads for missing indexes and one for blocks. Not thread-safe. */
 final class TableLookups {
-    private static final long FINISHED = -1;
-
-private final HashedLookups hashedLookups = new HashedLookups();
-private final IndexSearches searches = new IndexSearches();
+    private final IndexSearches searches = new IndexSearches();
     private final BlockReader blocks = new BlockReader();
     private final RangeBatch ranges = new RangeBatch(LookupGroup.MAX_KEY_COUNT);
 
-    /** For each lookup, the start and the end of its block in the high and low halves, 0 until they are known, or {@link #FINISHED}. */
+    /** For each lookup, the start and the end of its block in the high and low halves, or 0 until they are known. */
     private final long[] blockRanges = new long[LookupGroup.MAX_KEY_COUNT];
 
     private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
@@ -37,7 +34,7 @@ private final IndexSearches searches = new IndexSearches();
             cachedTables[lookup] = tableCache.accessTable(number - slice.firstTable);
         }
         CompactIndex index = slice.index;
-        if (index != null && table.hashedCopy == null) {
+        if (index != null) {
             blockRanges[lookup] = index.findBlock(
                     number - slice.firstTable,
                     table.dataBytes,
@@ -55,9 +52,9 @@ private final IndexSearches searches = new IndexSearches();
      */
     void findCells(DataFile file, IndexCache cache, LookupGroup keys, int[] keyNumbers, Table[] tables, long maxBytes) {
         try {
-            hashedLookups.findCells(keys, keyNumbers, tables, lookup -> blockRanges[lookup] = FINISHED);
-findRemainingBlocks(cache, keys, keyNumbers, tables); for (int lookup = 0; lookup < tables.length; lookup++) {
-if (blockRanges[lookup] == FINISHED) { continue; }
+            findRemainingBlocks(cache, keys, keyNumbers, tables);
+
+            for (int lookup = 0; lookup < tables.length; lookup++) {
                 if (lookup > 0 && ranges.getByteCount() + keys.cells.getSize() >= maxBytes) {
                     keys.keyCount = keyNumbers[lookup];
                     break;
