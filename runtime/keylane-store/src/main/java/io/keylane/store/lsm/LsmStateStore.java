@@ -246,8 +246,7 @@ public final class LsmStateStore implements StateStore {
             throw new IllegalArgumentException("segmentBytes=%d of shard=%d must not exceed %d"
                     .formatted(entries.length, shardId, Segment.MAX_ENTRIES_BYTES));
         }
-        parsedSegment.parseEntries(entries);
-        try (var unused = lock.acquire()) {
+        parsedSegment.parseEntries(entries); try (var unused = lock.acquireWithoutSignal()) {
             lock.checkRunning();
             Shard shard = shards.getOrCreateShard(shardId);
             shard.checkIntact();

@@ -24,7 +24,8 @@ final class StoreLock {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Guard guard = this::release;
-    private final List<Waiter> waiters = new ArrayList<>();
+    private final Guard guardWithoutSignal = lock::unlock;
+private final List<Waiter> waiters = new ArrayList<>();
     private final StoreRuntime.@Nullable Scheduler scheduler;
     private volatile @Nullable StoreException stopCause;
 
@@ -36,6 +37,12 @@ final class StoreLock {
     Guard acquire() {
         lock.lock();
         return guard;
+    }
+
+    /** As {@link #acquire}, for a change on which no thread's condition depends. The release evaluates none of them. */
+    Guard acquireWithoutSignal() {
+        lock.lock();
+        return guardWithoutSignal;
     }
 
     private void release() {

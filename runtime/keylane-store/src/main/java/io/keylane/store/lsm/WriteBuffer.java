@@ -83,6 +83,10 @@ final class WriteBuffer {
 
     /** Waits while the budget is exceeded, so the memtables exceed it by at most one segment. */
     void appendSegment(Shard shard, ShardPosition position, byte[] entries, ParsedSegment segment) {
+        if (entries.length == 0 && changesOnlyPosition(shard, position)) {
+            shard.position = position;
+            return;
+        }
         while (!reserveMemory()) {
             long startNanos = context.runtime().getNanos();
             long awaitedBytes = flushQueue.getMemoryBytes();
@@ -104,6 +108,12 @@ final class WriteBuffer {
         } else if (memoryBytes > maxShardBytes - maxShardBytes / 4) {
             requestSeal(shard);
         }
+    }
+
+    private static boolean changesOnlyPosition(Shard shard, ShardPosition emptySegmentPosition) {
+        return shard.activeMemtable != null
+                && emptySegmentPosition.watermark() >= shard.position.watermark()
+                && emptySegmentPosition.checkpoint().epoch() != shard.sealEpoch;
     }
 
     /** Keeps the entries deleted that are expired at the shard's watermark, which is about to decrease. */
@@ -235,7 +245,8 @@ final class WriteBuffer {
 
     /** Queues the shard's active memtable, or an empty one, whose flush will complete {@code snapshots}. */
     void sealMemtable(Shard shard, List<RunSnapshot> snapshots) {
-        flushQueue.queueMemtable(detachMemtable(shard, snapshots));
+        // This release wakes a flush task, which that of an append would not.
+try (var unused = lock.acquire()) { flushQueue.queueMemtable(detachMemtable(shard, snapshots)); }
     }
 
     /** Moves a shard without memtables to {@code position}, and returns an empty one for a finished run to replace at once. */
