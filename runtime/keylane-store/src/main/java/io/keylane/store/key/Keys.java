@@ -14,7 +14,7 @@ public final class Keys {
 
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    private static final int OVERRUN_COPY_BYTES = 64;
+    
 
     private static final int CACHE_LINE_BYTES = 64;
 
@@ -51,19 +51,6 @@ public final class Keys {
 
     static long readLong(byte[] array, int offset) {
         return (long) LONG_VIEW.get(array, offset);
-    }
-
-    /**
-     * Copies {@code length} bytes, and may overwrite the rest of 64 bytes in {@code target}. A copy of a fixed length has no
-     * mispredicted branches, which would take longer than a short copy.
-     */
-    public static void copyWithOverrun(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
-        int slack = Math.min(source.length - sourceOffset, target.length - targetOffset) - OVERRUN_COPY_BYTES;
-        if ((slack | (OVERRUN_COPY_BYTES - length)) >= 0) {
-            System.arraycopy(source, sourceOffset, target, targetOffset, OVERRUN_COPY_BYTES);
-        } else {
-            System.arraycopy(source, sourceOffset, target, targetOffset, length);
-        }
     }
 
     /**

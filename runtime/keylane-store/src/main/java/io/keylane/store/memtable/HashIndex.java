@@ -1,5 +1,6 @@
 package io.keylane.store.memtable;
 
+import java.util.BitSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
@@ -102,18 +103,44 @@ final class HashIndex {
     /** Returns the entry that the one at {@code address} has replaced, or {@link EntryArena#ABSENT}. */
     int findOlderEntry(int address) {
         long[] table = links;
-        for (int low = 0, high = table.length; low < high; ) {
+        int index = findLinkIndex(table, address);
+        long link = index < table.length ? (long) SLOT.getAcquire(table, index) : 0;
+        return link >>> Integer.SIZE == address ? (int) link : EntryArena.ABSENT;
+    }
+
+    /** Returns the index of the first link from {@code minNewerAddress} on, or of the end of the links. */
+    private static int findLinkIndex(long[] table, int minNewerAddress) {
+        int low = 0;
+        for (int high = table.length; low < high; ) {
             int middle = (low + high) >>> 1;
             long link = (long) SLOT.getAcquire(table, middle);
-            if (link >>> Integer.SIZE == address) {
-                return (int) link;
-            } else if (link != 0 && link >>> Integer.SIZE < address) {
+            if (link != 0 && link >>> Integer.SIZE < minNewerAddress) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        return EntryArena.ABSENT;
+        return low;
+    }
+
+    /**
+     * Returns the entries after {@code afterAddress} that one with an equal key, up to {@code throughAddress}, has replaced.
+     * A bit stands for the address that is its index above {@code afterAddress}. The newest links may be missing.
+     */
+    BitSet findOverwrittenEntries(EntryArena arena, int afterAddress, int throughAddress) {
+        BitSet overwritten = new BitSet(throughAddress - afterAddress);
+        long[] table = links;
+        for (int index = findLinkIndex(table, afterAddress + 1); index < table.length; index++) {
+            long link = (long) SLOT.getAcquire(table, index);
+            int newerAddress = (int) (link >>> Integer.SIZE);
+            if (link == 0 || newerAddress > throughAddress) {
+                break;
+            }
+            if ((int) link > afterAddress && arena.compareEntries((int) link, newerAddress) == 0) {
+                overwritten.set((int) link - afterAddress);
+            }
+        }
+        return overwritten;
     }
 
     /** The caller must consume the result, as for the next method. */

@@ -1,5 +1,6 @@
 package io.keylane.store.memtable;
 
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -13,6 +14,7 @@ final class KeyOrder {
     static final int PARTITION_COUNT = 8;
 
     private final EntryArena arena;
+private final HashIndex hashIndex;
     private final int[][] sortedAddresses = new int[PARTITION_COUNT][0];
     private final IntArrayList[] unsortedAddresses = new IntArrayList[PARTITION_COUNT];
     private int lastListedAddress = EntryArena.ABSENT;
@@ -21,7 +23,8 @@ final class KeyOrder {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    KeyOrder(EntryArena arena) {
+    KeyOrder(EntryArena arena, HashIndex hashIndex) {
+this.hashIndex = hashIndex;
         this.arena = arena;
         Arrays.setAll(unsortedAddresses, partition -> new IntArrayList());
     }
@@ -35,7 +38,8 @@ final class KeyOrder {
         int lastAddress = arena.getLastAddress();
         if (lastAddress != lastListedAddress) {
             prefetchSink = arena.listAddresses(lastListedAddress, lastAddress, unsortedAddresses);
-            lastListedAddress = lastAddress;
+            removeOverwrittenEntries(lastListedAddress, lastAddress);
+lastListedAddress = lastAddress;
         }
         if (!unsortedAddresses[partition].isEmpty()) {
             int[] sorted = sortedAddresses[partition];
@@ -44,6 +48,21 @@ final class KeyOrder {
             unsortedAddresses[partition] = new IntArrayList();
         }
         return sortedAddresses[partition];
+    }
+
+    /** The sort would also remove them, but equal keys are the most expensive ones to sort. */
+    private void removeOverwrittenEntries(int afterAddress, int throughAddress) {
+        BitSet overwritten = hashIndex.findOverwrittenEntries(arena, afterAddress, throughAddress);
+        for (IntArrayList list : unsortedAddresses) {
+            int[] addresses = list.elements();
+            int count = findFirstNotBelow(addresses, 0, list.size(), address -> address <= afterAddress);
+            for (int index = count; index < list.size(); index++) {
+                int address = addresses[index];
+                addresses[count] = address;
+                count += overwritten.get(address - afterAddress) ? 0 : 1;
+            }
+            list.size(count);
+        }
     }
 
     private int[] mergeAdditions(int[] sorted, int[] additions) {

@@ -30,7 +30,7 @@ public final class Memtable {
     public Memtable(ChunkPool pool, int expectedEntryCount) {
         arena = new EntryArena(pool);
         hashIndex = new HashIndex(pool, expectedEntryCount / 2);
-        keyOrder = new KeyOrder(arena);
+        keyOrder = new KeyOrder(arena, hashIndex);
     }
 
     /** Copies {@code entries}, which {@code segment} has parsed. */
