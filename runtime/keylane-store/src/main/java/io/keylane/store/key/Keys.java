@@ -14,8 +14,6 @@ public final class Keys {
 
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    
-
     private static final int CACHE_LINE_BYTES = 64;
 
     private Keys() {}

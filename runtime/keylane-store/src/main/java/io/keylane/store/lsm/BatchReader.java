@@ -69,7 +69,7 @@ final class BatchReader {
             keys.hashes[key] = context.hasher().hashKey(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
         }
         Shard[] shards = context.shards().findShards(batch.shards(), start, count);
-        CachedLookups.Version[] versions = new CachedLookups.Version[count];
+        CacheVersion[] versions = new CacheVersion[count];
         ShardView[] views = new ShardView[count];
         for (int key = 0; key < count; key++) {
             versions[key] = shards[key].cacheVersion;

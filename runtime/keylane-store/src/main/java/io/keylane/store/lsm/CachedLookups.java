@@ -21,24 +21,13 @@ import io.keylane.store.run.LookupGroup;
  * </ul>
  */
 final class CachedLookups {
-    /** The time between two seals of a shard, and the number under which the cache holds its entries meanwhile. */
-    static final class Version {
-        static final Version UNCACHED = new Version(EntryCache.NO_OWNER);
-
-        final int owner;
-
-        Version(int owner) {
-            this.owner = owner;
-        }
-    }
-
     private static final int UPDATE_BATCH_SIZE = 64;
 
     private final int[] missedKeys = new int[LookupGroup.MAX_KEY_COUNT];
     private int missCount;
 
     /** Finds the cached cells of the keys that have none yet. */
-    void readCells(EntryCache cache, LookupGroup keys, Shard[] shards, Version[] versions) {
+    void readCells(EntryCache cache, LookupGroup keys, Shard[] shards, CacheVersion[] versions) {
         int candidateCount = 0;
         for (int key = 0; key < keys.keyCount; key++) {
             // If the shard has abandoned the owner, the view may lack a memtable that did not update the owner's cells.
@@ -71,7 +60,7 @@ final class CachedLookups {
     }
 
     /** Adds the cells that the runs have given to the misses of {@link #readCells}. */
-    void addCells(EntryCache cache, LookupGroup keys, Shard[] shards, Version[] versions) {
+    void addCells(EntryCache cache, LookupGroup keys, Shard[] shards, CacheVersion[] versions) {
         if (missCount == 0) {
             return;
         }

@@ -12,8 +12,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,10 @@ final class Compactor {
     private final Committer committer;
     private final MergeSpace space;
     private final int threadCount;
+
+    /** A deleted shard keeps its state while a merge still refers to it. */
+    private final Map<Shard, MergeState> states = new WeakHashMap<>();
+
     private final Set<Shard> candidates = new LinkedHashSet<>();
     private final Set<Shard> urgentCandidates = new LinkedHashSet<>();
     private final Set<Shard> waitingShards = new LinkedHashSet<>();
@@ -77,11 +83,48 @@ final class Compactor {
         lock = context.lock();
     }
 
+    private MergeState getState(Shard shard) {
+        return states.computeIfAbsent(shard, unused -> new MergeState());
+    }
+
+    /** Returns how many merges for {@link #requestFullMerge} have finished. */
+    long getPurgeCount(Shard shard) {
+        try (var unused = lock.acquireWithoutSignal()) {
+            return getState(shard).purgeCount;
+        }
+    }
+
+    /** The caller holds the lock, as for the next three methods. */
+    boolean isMerging(Shard shard, Run run) {
+        return getState(shard).compactingRuns.contains(run);
+    }
+
+    /** Returns how many of the newest runs are not inputs of a merge. */
+    int countIdleRuns(Shard shard) {
+        return (int) Arrays.stream(shard.view.runs())
+                .takeWhile(run -> !isMerging(shard, run))
+                .count();
+    }
+
+    /** See {@link MergeBarrier}. */
+    void setMergeBarrier(Shard shard, long epoch) {
+        if (epoch != getState(shard).mergeBarrierEpoch) {
+            getState(shard).mergeBarrierEpoch = epoch;
+            addCandidate(shard);
+        }
+    }
+
+    /** After a flush, a consumer waits for the producer's merges again. */
+    void handleFlush(Shard shard) {
+        getState(shard).isMergeLocal = false;
+        addCandidate(shard);
+    }
+
     /** Queues the shard if the policy would merge some of its runs. The caller holds the lock. */
     void addCandidate(Shard shard) {
-        if (shard.isFullMergeRequested && shard.view.runs().length == 0) {
-            shard.isFullMergeRequested = false;
-            shard.purgeCount++;
+        if (getState(shard).isFullMergeRequested && shard.view.runs().length == 0) {
+            getState(shard).isFullMergeRequested = false;
+            getState(shard).purgeCount++;
         }
         if (waitsForCopy(shard) && listChoices(shard).anyMatch(choice -> !isAlwaysLocal(choice))) {
             waitingShards.add(shard);
@@ -110,14 +153,14 @@ final class Compactor {
     /** Follows a merge of the shard that has filled the disk. Returns false if the store cannot continue without it. */
     boolean tryPostponeMerge(Merge merge) {
         try (var unused = lock.acquire()) {
-            merge.shard().mergeRetryNanos = context.runtime().getNanos() + FULL_DISK_RETRY_DELAY.toNanos();
+            getState(merge.shard()).mergeRetryNanos = context.runtime().getNanos() + FULL_DISK_RETRY_DELAY.toNanos();
             return !merge.isPurge() && !isMergeAwaited(merge.shard());
         }
     }
 
     /** A purge, restore or flush that waits for a merge must report a full disk instead of waiting silently. */
-    private static boolean isMergeAwaited(Shard shard) {
-        return shard.isFullMergeRequested
+    private boolean isMergeAwaited(Shard shard) {
+        return getState(shard).isFullMergeRequested
                 || shard.isRestore
                 || shard.view.runs().length >= CompactionPolicy.MAX_RUN_COUNT;
     }
@@ -126,7 +169,7 @@ final class Compactor {
         List<RunStatistics> inputs =
                 selectInputs(shard, choice).stream().map(Run::getStatistics).toList();
         boolean isAdmitted = isMergeAwaited(shard)
-                || (shard.mergeRetryNanos <= context.runtime().getNanos()
+                || (getState(shard).mergeRetryNanos <= context.runtime().getNanos()
                         && space.hasSpaceFor(
                                 CompactionPolicy.estimateOutputBytes(inputs, shard.flushedPosition.watermark())));
         hasPostponedMerge |= !isAdmitted;
@@ -171,8 +214,8 @@ final class Compactor {
 
     private boolean waitsForCopy(Shard shard) {
         return context.getRole(shard) == Role.CONSUMER
-                && !shard.isMergeLocal
-                && !shard.isFullMergeRequested
+                && !getState(shard).isMergeLocal
+                && !getState(shard).isFullMergeRequested
                 && shard.view.runs().length < URGENT_RUN_COUNT;
     }
 
@@ -188,13 +231,13 @@ final class Compactor {
     }
 
     void stopWaiting(Shard shard) {
-        shard.isMergeLocal = true;
+        getState(shard).isMergeLocal = true;
         addCandidate(shard);
     }
 
     boolean hasPendingMerge(Shard shard) {
         return candidates.contains(shard)
-                || !shard.compactingRuns.isEmpty()
+                || !getState(shard).compactingRuns.isEmpty()
                 || (largeMergeCount > 0 && listChoices(shard).findAny().isPresent());
     }
 
@@ -230,7 +273,7 @@ final class Compactor {
 
     /** Queues a rewrite of all runs, which drops each deleted and overwritten entry. The caller holds the lock. */
     void requestFullMerge(Shard shard) {
-        shard.isFullMergeRequested = true;
+        getState(shard).isFullMergeRequested = true;
         addCandidate(shard);
     }
 
@@ -254,7 +297,7 @@ final class Compactor {
             return Stream.empty();
         }
         Run[] runs = shard.view.runs();
-        int barrierIndex = MergeBarrier.countMergeableRuns(runs, shard.mergeBarrierEpoch);
+        int barrierIndex = MergeBarrier.countMergeableRuns(runs, getState(shard).mergeBarrierEpoch);
         Stream<Choice> choices =
                 createPolicy(shard)
                         .listChoices(CompactionPolicy.getStatistics(runs), shard.flushedPosition.watermark())
@@ -264,12 +307,13 @@ final class Compactor {
         if (!shard.isRestore && (space.isScarce() || space.hasExcessFreeExtents())) {
             choices = Stream.concat(choices, listSpaceSavingChoices(runs));
         }
-        if (shard.isFullMergeRequested) {
+        if (getState(shard).isFullMergeRequested) {
             choices = Stream.concat(
                     Stream.of(new Choice(0, runs.length, Purpose.SPACE)),
                     choices.filter(choice -> runs.length >= URGENT_RUN_COUNT && !shard.isRestore));
         }
-        return choices.filter(choice -> Collections.disjoint(shard.compactingRuns, selectInputs(shard, choice)))
+        return choices.filter(
+                        choice -> Collections.disjoint(getState(shard).compactingRuns, selectInputs(shard, choice)))
                 .filter(choice -> admitMerge(shard, choice));
     }
 
@@ -296,9 +340,9 @@ final class Compactor {
         Run[] runs = shard.view.runs();
         List<Run> inputs = selectInputs(shard, choice);
         inputs.forEach(Run::addReference);
-        boolean isPurge = shard.isFullMergeRequested && inputs.size() == runs.length;
-        shard.isFullMergeRequested &= !isPurge;
-        shard.compactingRuns.addAll(inputs);
+        boolean isPurge = getState(shard).isFullMergeRequested && inputs.size() == runs.length;
+        getState(shard).isFullMergeRequested &= !isPurge;
+        getState(shard).compactingRuns.addAll(inputs);
         boolean isLarge = isLarge(inputs);
         largeMergeCount += isLarge ? 1 : 0;
         smallMergeCount += isLarge ? 0 : 1;
@@ -338,7 +382,7 @@ final class Compactor {
     /** Ends an installed step of a purge that has {@code hidingRuns}, in place of {@link #endMerge}, and returns the next. */
     Merge continuePurge(Merge step) {
         try (var unused = lock.acquire()) {
-            step.inputs().forEach(step.shard().compactingRuns::remove);
+            step.inputs().forEach(getState(step.shard()).compactingRuns::remove);
             committer.requestCommit();
         }
         context.runs().releaseRuns(step.inputs());
@@ -362,7 +406,7 @@ final class Compactor {
                 // The merge may have taken only some runs of an import.
                 merge.shard().moveBoundary(inputs.get(inputs.size() - 1).getEndCheckpoint(), end);
                 merge.shard().extendNewestRun();
-                merge.shard().purgeCount +=
+                getState(merge.shard()).purgeCount +=
                         merge.isPurge() && merge.hidingRuns().isEmpty() ? 1 : 0;
                 committer.recordChange(inputs);
                 if (space.isScarce()) {
@@ -386,8 +430,8 @@ final class Compactor {
 
     void endMerge(Merge merge) {
         try (var unused = lock.acquire()) {
-            merge.inputs().forEach(merge.shard().compactingRuns::remove);
-            merge.hidingRuns().forEach(merge.shard().compactingRuns::remove);
+            merge.inputs().forEach(getState(merge.shard()).compactingRuns::remove);
+            merge.hidingRuns().forEach(getState(merge.shard()).compactingRuns::remove);
             if (merge.isLarge()) {
                 largeMergeCount--;
                 // Other shards may have been refused a large merge.

@@ -4,13 +4,14 @@ import io.keylane.store.ShardPosition;
 import io.keylane.store.memtable.Memtable;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The sealed memtables, until runs replace them. Callers hold the {@link StoreLock}. */
 final class FlushQueue {
-    /** A memtable that takes no more writes. {@code snapshots} wait for its run. */
-    record SealedMemtable(Shard shard, Memtable memtable, ShardPosition position, List<RunSnapshot> snapshots) {
+    /** A memtable that takes no more writes. {@code onFlushed} runs under the lock, when the shard has its run. */
+    record SealedMemtable(Shard shard, Memtable memtable, ShardPosition position, Runnable onFlushed) {
         /** A shard's memtables become runs in order. */
         boolean isOldest() {
             Memtable[] memtables = shard.view.memtables();
@@ -19,6 +20,10 @@ final class FlushQueue {
     }
 
     private final Deque<SealedMemtable> queuedMemtables = new ArrayDeque<>();
+
+    /** The shards whose oldest memtable a task is flushing. */
+    private final Set<Shard> flushingShards = new HashSet<>();
+
     private long queuedBytes;
 
     void queueMemtable(SealedMemtable sealedMemtable) {
@@ -32,7 +37,7 @@ final class FlushQueue {
         for (SealedMemtable sealedMemtable : queuedMemtables) {
             Shard shard = sealedMemtable.shard();
             if ((shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null)
-                    && !shard.isFlushing
+                    && !flushingShards.contains(shard)
                     && sealedMemtable.isOldest()) {
                 return sealedMemtable;
             }
@@ -40,8 +45,14 @@ final class FlushQueue {
         return null;
     }
 
+    /** Keeps other tasks from the shard until {@link #removeMemtable}. */
+    void beginFlush(SealedMemtable sealedMemtable) {
+        flushingShards.add(sealedMemtable.shard());
+    }
+
     void removeMemtable(SealedMemtable sealedMemtable) {
         if (queuedMemtables.remove(sealedMemtable)) {
+            flushingShards.remove(sealedMemtable.shard());
             queuedBytes -= sealedMemtable.memtable().getMemoryBytes();
         }
     }

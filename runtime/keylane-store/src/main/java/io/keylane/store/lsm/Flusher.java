@@ -109,7 +109,7 @@ final class Flusher {
         try (var unused = lock.acquire()) {
             compactor.recordFlush(flush.merger().getWorkBytes());
             installRun(flush.sealed(), run);
-            flush.sealed().shard().isFlushing = false;
+
             runningFlushCount--;
         }
         recycleMemtable(flush.sealed());
@@ -123,12 +123,20 @@ final class Flusher {
             if (sealed == null) {
                 return null;
             }
-            sealed.shard().isFlushing = true;
+            writeBuffer.getFlushQueue().beginFlush(sealed);
             runningFlushCount++;
             previousWatermark = sealed.shard().flushedPosition.watermark();
         }
         CachedLookups.updateCells(context, sealed.shard(), sealed.memtable());
-        return new Flush(sealed, RunMerger.createFlush(context, sealed, previousWatermark, scratch));
+        return new Flush(
+                sealed,
+                RunMerger.createFlush(
+                        context,
+                        sealed.shard(),
+                        sealed.memtable(),
+                        previousWatermark,
+                        sealed.position().watermark(),
+                        scratch));
     }
 
     /** Replaces the shard's oldest memtable with {@code run}, which is null if no entry remained. The caller holds the lock. */
@@ -144,10 +152,10 @@ final class Flusher {
         shard.view = view;
         shard.flushedPosition = sealed.position();
         shard.extendNewestRun();
-        shard.isMergeLocal = false;
-        sealed.snapshots().forEach(RunSnapshot::captureRuns);
+
+        sealed.onFlushed().run();
         writeBuffer.removeFlushedMemtable(sealed);
-        compactor.addCandidate(shard);
+        compactor.handleFlush(shard);
         context.requestMetadata(shard, run);
         committer.recordChange(List.of());
         requestCommitIfFlushed();

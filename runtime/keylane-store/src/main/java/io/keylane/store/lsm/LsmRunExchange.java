@@ -29,10 +29,7 @@ record LsmRunExchange(
         try (var unused = context.lock().acquire()) {
             for (Shard shard : context.shards().listShards()) {
                 long epoch = epochsByShard.getOrDefault(shard.id, Shard.NO_EPOCH);
-                if (epoch != shard.mergeBarrierEpoch) {
-                    shard.mergeBarrierEpoch = epoch;
-                    compactor.addCandidate(shard);
-                }
+                compactor.setMergeBarrier(shard, epoch);
             }
         }
     }

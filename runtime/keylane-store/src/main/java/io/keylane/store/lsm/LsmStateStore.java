@@ -246,7 +246,8 @@ public final class LsmStateStore implements StateStore {
             throw new IllegalArgumentException("segmentBytes=%d of shard=%d must not exceed %d"
                     .formatted(entries.length, shardId, Segment.MAX_ENTRIES_BYTES));
         }
-        parsedSegment.parseEntries(entries); try (var unused = lock.acquireWithoutSignal()) {
+        parsedSegment.parseEntries(entries);
+        try (var unused = lock.acquireWithoutSignal()) {
             lock.checkRunning();
             Shard shard = shards.getOrCreateShard(shardId);
             shard.checkIntact();
@@ -409,7 +410,7 @@ public final class LsmStateStore implements StateStore {
             if (shard.view.memtables().length == 0) {
                 snapshot.captureRuns();
             } else {
-                writeBuffer.sealMemtable(shard, List.of(snapshot));
+                writeBuffer.sealMemtable(shard, snapshot::captureRuns);
             }
             return snapshot;
         }

@@ -99,9 +99,9 @@ final class Purger implements BackgroundTask {
 
     private BooleanSupplier startFullMerge(Shard shard) {
         // The request itself counts as the merge of a shard without runs.
-        long requiredCount = shard.purgeCount + 1;
+        long requiredCount = compactor.getPurgeCount(shard) + 1;
         compactor.requestFullMerge(shard);
-        return () -> shard.isDeleted || shard.corruption != null || shard.purgeCount >= requiredCount;
+        return () -> shard.isDeleted || shard.corruption != null || compactor.getPurgeCount(shard) >= requiredCount;
     }
 
     /** The manifest, snapshots and reads may still refer to runs that no shard has. */

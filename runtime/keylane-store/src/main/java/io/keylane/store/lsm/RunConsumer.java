@@ -103,7 +103,7 @@ final class RunConsumer {
             return Optional.ofNullable(context.shards().findShard(shardId))
                     .filter(compactor::postponeWaitingShard)
                     .map(shard -> new RunQuery(
-                            shardId, RunSpan.listBoundaries(shard.view.runs(), shard.countIdleRuns()), 0, 0));
+                            shardId, RunSpan.listBoundaries(shard.view.runs(), compactor.countIdleRuns(shard)), 0, 0));
         }
     }
 
@@ -297,7 +297,7 @@ final class RunConsumer {
             List<Run> replacedRuns = span.selectRuns(runs);
             if (shard.isDeleted
                     || !hasBoundaries(shard, span)
-                    || replacedRuns.stream().anyMatch(shard.compactingRuns::contains)) {
+                    || replacedRuns.stream().anyMatch(replacedRun -> compactor.isMerging(shard, replacedRun))) {
                 return false;
             }
             context.requestMetadata(shard, run);

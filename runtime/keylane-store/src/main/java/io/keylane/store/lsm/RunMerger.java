@@ -81,13 +81,16 @@ final class RunMerger {
 
     /** {@code previousWatermark} is that of the shard's flushed position. */
     static RunMerger createFlush(
-            StoreContext context, FlushQueue.SealedMemtable sealed, long previousWatermark, Scratch scratch) {
-        long watermark = sealed.position().watermark();
+            StoreContext context,
+            Shard shard,
+            Memtable memtable,
+            long previousWatermark,
+            long watermark,
+            Scratch scratch) {
         List<SortedCursor> sources =
-                List.of(sealed.memtable().openCursor(Keys.EMPTY, Keys.EMPTY).raiseReclaimedExpiry(watermark));
+                List.of(memtable.openCursor(Keys.EMPTY, Keys.EMPTY).raiseReclaimedExpiry(watermark));
         long startWatermark = previousWatermark == RunStatistics.UNKNOWN_WATERMARK ? watermark : previousWatermark;
-        return new RunMerger(
-                context, sealed.shard(), sources, 0, sealed.shard().view.runs(), startWatermark, watermark, scratch);
+        return new RunMerger(context, shard, sources, 0, shard.view.runs(), startWatermark, watermark, scratch);
     }
 
     /** Writes one part of a segment as it is, for {@link #createPartMerge}. */

@@ -39,7 +39,7 @@ final class RunRewrite {
     }
 
     boolean isComplete() {
-        return shard.purgeCount > 0;
+        return compactor.getPurgeCount(shard) > 0;
     }
 
     boolean hasFailed() {

@@ -6,8 +6,6 @@ import io.keylane.store.StoreException;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.LookupDemand;
 import io.keylane.store.run.Run;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -42,33 +40,14 @@ final class Shard {
     long dueNanos;
     long sealEpoch = NO_EPOCH;
 
-    /** Whether a task flushes the oldest memtable. */
-    boolean isFlushing;
-    /** Whether a consumer merges its current runs itself, because the producer has no run for them. */
-    boolean isMergeLocal;
-
-    /** Whether a purge waits for a merge of all runs to begin, and how many such merges have finished. */
-    boolean isFullMergeRequested;
-
-    long purgeCount;
-
-    /** Whether this is the shard of a {@link RunRewrite}. */
+    /** Whether this is a temporary shard, in which the runs of a restore are merged. */
     boolean isRestore;
-
-    /** After a merge that did not fit, the time before which no other one starts. */
-    long mergeRetryNanos = Long.MIN_VALUE;
-
-    /** See {@link MergeBarrier}. */
-    long mergeBarrierEpoch = NO_EPOCH;
 
     /** The entry count of the last sealed memtable, as a forecast for the next. */
     int previousEntryCount;
 
     /** The copies of other replicas' runs that are being written. */
     int openCopyCount;
-
-    /** The inputs of running compactions. */
-    final Set<Run> compactingRuns = new HashSet<>();
 
     /** The manifest's entry if a run could not be opened. It stays there, because a later start may succeed. */
     Manifest.@Nullable ShardEntry unopenedEntry;
@@ -96,8 +75,8 @@ final class Shard {
 
     final LookupDemand demand = new LookupDemand();
 
-    /** Replaced at each seal. See {@link CachedLookups}. */
-    volatile CachedLookups.Version cacheVersion = CachedLookups.Version.UNCACHED;
+    /** Replaced at each seal.  */
+    volatile CacheVersion cacheVersion = CacheVersion.UNCACHED;
 
     volatile boolean isDeleted;
 
@@ -147,16 +126,6 @@ final class Shard {
         if (cause != null) {
             throw new StoreException("Cannot use shard=%d: %s".formatted(id, cause.getMessage()), true, cause);
         }
-    }
-
-    /** Returns how many of the newest runs are not inputs of a compaction. */
-    int countIdleRuns() {
-        Run[] runs = view.runs();
-        int count = 0;
-        while (count < runs.length && !compactingRuns.contains(runs[count])) {
-            count++;
-        }
-        return count;
     }
 
     /** The newest run always ends at the flushed position. The runs of a deleted shard may belong to its replacement. */

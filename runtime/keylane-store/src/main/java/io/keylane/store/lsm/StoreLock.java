@@ -25,7 +25,7 @@ final class StoreLock {
     private final ReentrantLock lock = new ReentrantLock();
     private final Guard guard = this::release;
     private final Guard guardWithoutSignal = lock::unlock;
-private final List<Waiter> waiters = new ArrayList<>();
+    private final List<Waiter> waiters = new ArrayList<>();
     private final StoreRuntime.@Nullable Scheduler scheduler;
     private volatile @Nullable StoreException stopCause;
 

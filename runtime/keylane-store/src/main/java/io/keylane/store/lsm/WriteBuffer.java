@@ -119,7 +119,7 @@ final class WriteBuffer {
     /** Keeps the entries deleted that are expired at the shard's watermark, which is about to decrease. */
     private void preserveReclamation(Shard shard) {
         sealMemtable(shard);
-        shard.cacheVersion = CachedLookups.Version.UNCACHED;
+        shard.cacheVersion = CacheVersion.UNCACHED;
     }
 
     private void addActiveBytes(Shard shard, long byteCount) {
@@ -239,25 +239,27 @@ final class WriteBuffer {
     /** Queues the shard's active memtable, if it has one. */
     void sealMemtable(Shard shard) {
         if (shard.activeMemtable != null) {
-            sealMemtable(shard, List.of());
+            sealMemtable(shard, () -> {});
         }
     }
 
-    /** Queues the shard's active memtable, or an empty one, whose flush will complete {@code snapshots}. */
-    void sealMemtable(Shard shard, List<RunSnapshot> snapshots) {
+    /** Queues the shard's active memtable, or an empty one, whose flush will run {@code onFlushed}. */
+    void sealMemtable(Shard shard, Runnable onFlushed) {
         // This release wakes a flush task, which that of an append would not.
-try (var unused = lock.acquire()) { flushQueue.queueMemtable(detachMemtable(shard, snapshots)); }
+        try (var unused = lock.acquire()) {
+            flushQueue.queueMemtable(detachMemtable(shard, onFlushed));
+        }
     }
 
     /** Moves a shard without memtables to {@code position}, and returns an empty one for a finished run to replace at once. */
     SealedMemtable skipMemtable(Shard shard, ShardPosition position) {
         // No flush will update the cached entries.
-        shard.cacheVersion = CachedLookups.Version.UNCACHED;
+        shard.cacheVersion = CacheVersion.UNCACHED;
         shard.position = position;
-        return detachMemtable(shard, List.of());
+        return detachMemtable(shard, () -> {});
     }
 
-    private SealedMemtable detachMemtable(Shard shard, List<RunSnapshot> snapshots) {
+    private SealedMemtable detachMemtable(Shard shard, Runnable onFlushed) {
         Memtable memtable = getActiveMemtable(shard);
         addActiveBytes(shard, -memtable.getMemoryBytes());
         growingShards.remove(shard);
@@ -272,15 +274,15 @@ try (var unused = lock.acquire()) { flushQueue.queueMemtable(detachMemtable(shar
         shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousEntryCount);
         shard.readCount = 0;
         renewCacheVersion(shard);
-        return new SealedMemtable(shard, memtable, shard.position, snapshots);
+        return new SealedMemtable(shard, memtable, shard.position, onFlushed);
     }
 
     private void renewCacheVersion(Shard shard) {
         int owner = shard.cacheVersion.owner;
         if (shard.isRarelyRead && context.getRole(shard) == Role.CONSUMER) {
-            shard.cacheVersion = CachedLookups.Version.UNCACHED;
+            shard.cacheVersion = CacheVersion.UNCACHED;
         } else if (owner != EntryCache.NO_OWNER) {
-            shard.cacheVersion = new CachedLookups.Version(owner);
+            shard.cacheVersion = new CacheVersion(owner);
         }
     }
 
@@ -291,7 +293,7 @@ try (var unused = lock.acquire()) { flushQueue.queueMemtable(detachMemtable(shar
                 && shard.readCount >= MIN_CACHED_SHARD_READ_COUNT
                 && !CompactionPolicy.isRarelyRead(shard.readCount, writeCount)
                 && lastCacheOwner < Integer.MAX_VALUE) {
-            shard.cacheVersion = new CachedLookups.Version(++lastCacheOwner);
+            shard.cacheVersion = new CacheVersion(++lastCacheOwner);
         }
     }
 

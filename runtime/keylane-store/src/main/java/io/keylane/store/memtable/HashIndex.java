@@ -1,8 +1,8 @@
 package io.keylane.store.memtable;
 
-import java.util.BitSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.BitSet;
 
 /**
  * Maps the high 32 bits of a key's hash, its tag, to the newest entry with that tag, by linear probing. Neither an

@@ -1,8 +1,8 @@
 package io.keylane.store.memtable;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /**
@@ -14,7 +14,7 @@ final class KeyOrder {
     static final int PARTITION_COUNT = 8;
 
     private final EntryArena arena;
-private final HashIndex hashIndex;
+    private final HashIndex hashIndex;
     private final int[][] sortedAddresses = new int[PARTITION_COUNT][0];
     private final IntArrayList[] unsortedAddresses = new IntArrayList[PARTITION_COUNT];
     private int lastListedAddress = EntryArena.ABSENT;
@@ -24,7 +24,7 @@ private final HashIndex hashIndex;
     private long prefetchSink;
 
     KeyOrder(EntryArena arena, HashIndex hashIndex) {
-this.hashIndex = hashIndex;
+        this.hashIndex = hashIndex;
         this.arena = arena;
         Arrays.setAll(unsortedAddresses, partition -> new IntArrayList());
     }
@@ -39,7 +39,7 @@ this.hashIndex = hashIndex;
         if (lastAddress != lastListedAddress) {
             prefetchSink = arena.listAddresses(lastListedAddress, lastAddress, unsortedAddresses);
             removeOverwrittenEntries(lastListedAddress, lastAddress);
-lastListedAddress = lastAddress;
+            lastListedAddress = lastAddress;
         }
         if (!unsortedAddresses[partition].isEmpty()) {
             int[] sorted = sortedAddresses[partition];

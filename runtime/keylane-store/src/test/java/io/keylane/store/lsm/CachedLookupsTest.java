@@ -3,7 +3,6 @@ package io.keylane.store.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.store.key.KeyHasher;
-import io.keylane.store.lsm.CachedLookups.Version;
 import io.keylane.store.memory.EntryCache;
 import io.keylane.store.memory.PagePool;
 import io.keylane.store.run.LookupGroup;
@@ -27,12 +26,12 @@ class CachedLookupsTest {
         keys.keyBytes = new byte[] {7};
         keys.keyLengths[0] = 1;
         keys.hashes[0] = hasher.hashKey(keys.keyBytes, 0, 1);
-        Version lookupVersion = new Version(1);
+        CacheVersion lookupVersion = new CacheVersion(1);
         cache.addCell(lookupVersion.owner, keys.hashes[0], keys.keyBytes, 0, 1, new byte[1], 0, 1);
 
         Shard shard = new Shard(0);
-        shard.cacheVersion = new Version(currentOwner);
-        new CachedLookups().readCells(cache, keys, new Shard[] {shard}, new Version[] {lookupVersion});
+        shard.cacheVersion = new CacheVersion(currentOwner);
+        new CachedLookups().readCells(cache, keys, new Shard[] {shard}, new CacheVersion[] {lookupVersion});
         pool.close();
 
         assertThat(keys.hasCell(0)).isEqualTo(expectsHit);
