@@ -56,6 +56,14 @@ class ArchitectureTest {
     }
 
     @Test
+    void storePackagesHaveNoCycles() {
+        slices().matching("io.keylane.store.lsm.(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
+    }
+
+    @Test
     void enginePackagesHaveNoCycles() {
         slices().matching("io.keylane.engine.(*)..").should().beFreeOfCycles().check(CLASSES);
     }

@@ -78,7 +78,7 @@ class PlantedBugTest {
     @Test
     void detectsRunsThatKeepAnOutdatedEndCheckpoint(@TempDir Path outputDirectory) throws Exception {
         Mutation mutation = new Mutation(
-                "store.lsm.Shard",
+                "store.lsm.core.Shard",
                 "run.getEndCheckpoint().equals(oldEnd)",
                 "run.getEndCheckpoint().equals(oldEnd) && (run == view.runs()[0] || oldEnd.equals(CheckpointId.INITIAL))");
         MutantRuns.assertViolation(
@@ -102,7 +102,7 @@ class PlantedBugTest {
 
     @Test
     void detectsFlushThatLeavesEntryCacheOutdated(@TempDir Path outputDirectory) throws Exception {
-        Mutation mutation = new Mutation("store.lsm.Flusher", "CachedLookups.updateCells(", "List.of(");
+        Mutation mutation = new Mutation("store.lsm.write.Flusher", "CachedLookups.updateCells(", "List.of(");
         MutantRuns.assertViolation("runStoreSeed", List.of(mutation), "P1: .*", outputDirectory);
     }
 

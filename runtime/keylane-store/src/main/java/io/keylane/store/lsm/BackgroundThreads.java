@@ -3,6 +3,7 @@ package io.keylane.store.lsm;
 import io.keylane.store.BackgroundTask;
 import io.keylane.store.StoreException;
 import io.keylane.store.StoreRuntime;
+import io.keylane.store.lsm.core.StoreLock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,12 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.BackgroundTask;
+import io.keylane.store.lsm.compaction.CompactionPolicy;
+import io.keylane.store.lsm.compaction.Compactor;
+import io.keylane.store.lsm.core.Shard;
+import io.keylane.store.lsm.core.StoreContext;
+import io.keylane.store.lsm.core.StoreLock;
+import io.keylane.store.lsm.write.WriteBuffer;
 import io.keylane.store.run.RunStatistics;
 import java.util.Arrays;
 import java.util.List;

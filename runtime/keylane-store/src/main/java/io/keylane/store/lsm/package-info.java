@@ -1,4 +1,4 @@
-/** A log-structured merge tree per shard: reads, flushes, compaction and the manifest. */
+/** A log-structured merge tree per shard. This package assembles the parts in its subpackages. */
 @NullMarked
 package io.keylane.store.lsm;
 

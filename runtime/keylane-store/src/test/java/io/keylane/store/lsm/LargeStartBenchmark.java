@@ -12,6 +12,8 @@ import io.keylane.store.disk.Extent;
 import io.keylane.store.disk.FileStoreDisk;
 import io.keylane.store.disk.RangeBatch;
 import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.lsm.core.Manifest;
+import io.keylane.store.lsm.core.MemoryBudget;
 import io.keylane.store.run.RunReference;
 import io.keylane.store.run.SyntheticRun;
 import io.micrometer.core.instrument.MeterRegistry;

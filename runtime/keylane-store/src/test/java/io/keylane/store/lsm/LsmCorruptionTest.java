@@ -20,6 +20,7 @@ import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.FileStoreDisk;
 import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.lsm.core.Manifest;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;

@@ -14,6 +14,8 @@ import io.keylane.store.StoreMemory;
 import io.keylane.store.StoreSizes;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
+import io.keylane.store.lsm.core.Shard;
+import io.keylane.store.lsm.core.ShardTable;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Field;

@@ -14,6 +14,7 @@ import io.keylane.store.RunExchange.Role;
 import io.keylane.store.ShardImport;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.lsm.compaction.CompactionPolicy;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.ArrayList;
 import java.util.List;

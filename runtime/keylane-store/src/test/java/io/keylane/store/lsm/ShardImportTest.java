@@ -20,6 +20,7 @@ import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.lsm.compaction.CompactionPolicy;
 import io.keylane.store.run.EarlierRunFormat;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

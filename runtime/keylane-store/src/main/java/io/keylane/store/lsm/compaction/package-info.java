@@ -1,0 +1,5 @@
+/** Chooses, paces and executes the merges of runs. */
+@NullMarked
+package io.keylane.store.lsm.compaction;
+
+import org.jspecify.annotations.NullMarked;
