@@ -122,3 +122,27 @@ The data file now grows by `fallocate`, because ext4 locks out direct reads duri
   Each shard has 15 to 20 runs with a fixed cost, so the real fix is to flush the memtables of many shards as one run.
 - **Cached state.** The plan took 0.2 us per event although all filters fitted, and is now skipped. The disk reads that the release lacked were the scrub's. The readers are at 2.7 to 3.1 us,
   against 3.3 for the release, in separate runs; their profile is flat cache misses.
+
+## Where the reads are with 64 shards
+
+The target was 0.5 device reads per event on a cluster with 64 key groups. **It is not met**, and no cluster ran. `ScaleModelBenchmark` at half size, with 8 MiB of heap
+and about 2.8 GB of runs, while partitions expire; one run each:
+
+| Off the heap | Block reads per event |
+|---|---|
+| 24 MiB | 0.77 to 0.84 |
+| 31 MiB, the share that the scale model's nodes have | 0.61 |
+| 37 MiB | 0.54 |
+
+The last two are from 4 to 8 million events after a restart. Temporary counters divided the 0.61:
+
+| Cause | Reads |
+|---|---|
+| Seen cards that are present or expired | 0.32 |
+| Transactions, holds and profiles that are present | 0.08 |
+| False positives on the first replica | 0.09 |
+| Hedges | 0.08 |
+| Merges, loads and rare cases | 0.04 |
+
+Perfect filters on the first replica would thus leave 0.52. The target needs more of the 2% off the heap, where the scale model has under two thirds of it. That was not changed,
+because only a cluster under a memory limit can show that a smaller reserve is safe.

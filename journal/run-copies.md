@@ -128,3 +128,21 @@ Runs with the same end now move together (`Shard.moveBoundary`). The model test 
 - A segment has a fixed cost of roughly 2 us in the apply thread. With 25 ms checkpoints at 100,000 events/s, apply took 3.3 us per
   event on a busy host.
 - Merges were not tuned; they are only done less often.
+
+## Flush sharing is removed
+
+This supersedes the above for flushes. Since replicas compare each copy with their own entries, a consumer sorted its memtable anyway.
+[Storage CPU time](storage-cpu.md#third-round) has the method; these are one run each, in us per event for three nodes.
+
+| Threads | Copied flushes | Local flushes (`549fc4fe`) |
+|---|---|---|
+| Flush | 1.23 | 3.13 |
+| Copying and comparison; afterwards nearly only the seal notices | 3.26 | 0.34 |
+| Main loop | 4.54 | 4.09 |
+| Readers, as a control | 4.24 | 4.08 |
+
+A consumer thus paid 1.5 us to avoid a flush of 1.0 to 1.2. The two designs were **not compared on large state**. There, a replica that caches
+entries already flushed by itself, and one without filters refused copies whose tombstones it could not check.
+
+Merged runs are still copied, because equal content hashes let a repair skip them. Comparing a flush by a hash that ignores the order was not
+built: the profile's remaining costs of a copy add up to about 2.4 us with the one flush, which would not repay the protocol.

@@ -103,3 +103,38 @@ machines and 0.35 to 0.9 us per event on one. It now spreads a pass over an hour
 
 Not built, with estimates from the profile on separate machines: logging segments as they arrive, compressed (1.5% of a node); one timer for the
 latency ticks and the socket batches (under 1%); decompressing on the apply thread, which would let a malformed segment into the log.
+
+## Third round
+
+The goal was 5 us per event instead of 11, apart from transport and wake-ups. **It is missed.**
+
+The headline ran at a fifth of its size, on three cores of a busy machine. Each shard then has the memtable and the runs of the full size, but batches of reads are smaller,
+and fixed costs weigh five times as much. Merges had barely begun when a run ended. Figures are us per event for three nodes, from async-profiler's CPU samples of the last 60 s.
+
+```sh
+benchmarks/run headline --sampled --seed 11 --rate 60000 --seconds 80 --workers 1 --tasks-per-worker 2 \
+  --workload-set cards=2000000 --workload-set merchants=40000 --workload-set event_time_rate=40000 \
+  --set job.key-groups=208 --set storage.cache=136MiB --set checkpoint.interval=70ms --set worker.state-cache=48MiB
+```
+
+| Change | Measured part | Without | With | Comparison | Verdict |
+|---|---|---|---|---|---|
+| [Local flushes](run-copies.md#flush-sharing-is-removed) | Flush, copying, main loop | 9.03 | 7.56 | One run each | Kept |
+| A memtable keeps whole segments, with an open-addressing index | Apply | 1.67 | 1.53, 1.43 | Separate runs | Kept |
+| Filter words are loaded in a loop of their own | Filter probes | 0.66 | 0.44 | One run each | Kept |
+| Overwritten entries are removed before the sort | Flush | 3.89 | 3.68 | Nodes of one cluster | Kept, but near the noise |
+| The run writer copies the previous key in words | Flush | 3.68 | 3.77 | Likewise | Not kept |
+| Off-heap hash tables of often read tables (`e161dccf`) | Table lookups and building | 1.97 | 1.35 + 0.61 | One run each | Reverted |
+| An append evaluates no waiter, and an empty segment only moves the position | Apply, us per segment, with 1,024 shards at 2,000 events/s | 0.93 | 0.60, 0.62 | Nodes of one cluster | Kept |
+
+**Wrong guess: hash tables would save 1.2 us.** A lookup in one touches about five cache lines instead of 25, but they are dependent and on different pages,
+whereas those of a block are adjacent. Nearly a third of the building was the kernel's zeroing of new memory.
+
+What remains is flat: a flush takes about 280 ns per entry, of which sorting is a third, and an append 130 ns, of which the index is half.
+**A checkpoint's cost still grows with the shards**, by about 2 us per shard and replica, three quarters of it on the main loop. Each shard gets a segment in each epoch, because
+its chain, watermark and read floor advance only with one. Omitting empty segments would change the log, recovery and repair.
+
+Not built, with estimates from the profile:
+
+- One complete hash table with values per shard and state, updated by flushes. It would also skip the filters, and save about 1 us while the state fits in memory.
+- No memtable index on replicas that get only hedges, which would scan 16-bit tags instead: 0.3 us.
