@@ -55,7 +55,11 @@ build_if_changed() (
 # Usage: build_benchmark_tool NAME
 # Prints the directory with the classes/ and dependency/ of the module benchmarks/NAME.
 build_benchmark_tool() {
+  local module_files=("$repository_directory"/*/*/pom.xml)
+  # The Flink peer uses Keylane's JSON reader and writer.
+  local library_paths=()
+  [[ $1 != flink-peer ]] || library_paths=(libraries/keylane-{api,json})
   build_if_changed "$1" "benchmarks/$1/target" \
-    "--file benchmarks/$1/pom.xml compile dependency:copy-dependencies -DincludeScope=runtime" \
-    "benchmarks/$1/pom.xml" "benchmarks/$1/src"
+    "-Pflink-peer --projects benchmarks/$1 --also-make package -DskipTests dependency:copy-dependencies -DincludeScope=runtime" \
+    "${module_files[@]#"$repository_directory"/}" "${library_paths[@]}" "benchmarks/$1/src"
 }

@@ -22,8 +22,8 @@
       <artifactId>keylane-kafka</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-json</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

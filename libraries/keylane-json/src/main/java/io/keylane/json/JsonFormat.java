@@ -78,7 +78,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         this.objectReader = repeatedNames.isEmpty()
                 ? reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 : reader.withAttribute(DuplicateFieldCheck.class, new DuplicateFieldCheck(repeatedNames));
-        this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
+        this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT, SerializationFeature.FAIL_ON_ORDER_MAP_BY_INCOMPARABLE_KEY);
         this.storedReader = StoredJsonDecoder.createReader(mapper, objectReader);
         this.storedDecoder = null;
         this.readsStoredKeys = false;
@@ -262,9 +262,8 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public Serializer<T> withStoredKeyFormat(String storedFormat) {
-        ObjectWriter keyWriter = KeyFormats.hasFirstReleaseBytes(storedFormat)
-                ? MapperBuilder.toFirstReleaseWriter(mapper, objectWriter)
-                : objectWriter;
+        ObjectWriter sortingWriter = objectWriter.with(SerializationFeature.FAIL_ON_ORDER_MAP_BY_INCOMPARABLE_KEY);
+ObjectWriter keyWriter = KeyFormats.hasFirstReleaseBytes(storedFormat) ? MapperBuilder.toFirstReleaseWriter(mapper, sortingWriter) : sortingWriter;
         // Only the keys of an annotated format are known to be stored with canonical trees.
         boolean sortsTrees = KeyFormats.isAnnotated(storedFormat) && !KeyFormats.hasReleasedBytes(storedFormat);
         return new JsonFormat<>(
@@ -295,9 +294,9 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public void checkUsableForKeys() {
-        if (JsonShape.containsSet(mapper, valueClass)) {
+        if (JsonShape.containsUnorderedContainer(mapper, valueClass)) {
             throw new IllegalArgumentException(
-                    "valueClass=%s cannot be a key: it contains a Set, whose order would change the key's bytes"
+                    "valueClass=%s cannot be a key: it contains a Set, or a Map with keys that are not Comparable, whose order would change the key's bytes"
                             .formatted(valueClass.getName()));
         }
     }

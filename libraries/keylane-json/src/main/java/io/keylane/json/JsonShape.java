@@ -1,5 +1,6 @@
 package io.keylane.json;
 
+import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -32,7 +33,7 @@ final class JsonShape {
 
     private final ObjectMapper mapper;
     private final List<JavaType> enclosingTypes = new ArrayList<>();
-    private boolean hasSet;
+    private boolean hasUnorderedContainer;
     private final Set<String> typeProperties = new HashSet<>();
 
     private final Set<Class<?>> describedClasses = new HashSet<>();
@@ -82,10 +83,10 @@ final class JsonShape {
                 .toList();
     }
 
-    static boolean containsSet(ObjectMapper mapper, Class<?> valueClass) {
+    static boolean containsUnorderedContainer(ObjectMapper mapper, Class<?> valueClass) {
         JsonShape shape = new JsonShape(mapper);
         shape.describeShape(mapper.constructType(valueClass), null);
-        return shape.hasSet;
+        return shape.hasUnorderedContainer;
     }
 
     /** {@code member} is the property of that type, whose annotations may list subtypes. */
@@ -163,7 +164,7 @@ final class JsonShape {
     }
 
     private String describeStructure(JavaType type, @Nullable AnnotatedMember member) {
-        hasSet |= type.isTypeOrSubTypeOf(Set.class);
+        hasUnorderedContainer |= type.isTypeOrSubTypeOf(Set.class) || isUnsortedMap(type);
         if (type.isMapLikeType()) {
             return "Map<%s,%s>"
                     .formatted(describeShape(type.getKeyType(), null), describeShape(type.getContentType(), member));
@@ -248,5 +249,13 @@ final class JsonShape {
 
     static boolean isLibraryClass(Class<?> type) {
         return type.getName().startsWith("java.") || type.getName().startsWith("com.fasterxml.jackson.");
+    }
+
+    /** Jackson sorts only comparable keys. Those of an untyped map are strings. */
+    private static boolean isUnsortedMap(JavaType type) {
+        return type.isMapLikeType()
+                && !type.isTypeOrSubTypeOf(SortedMap.class)
+                && !type.getKeyType().isTypeOrSubTypeOf(Comparable.class)
+                && !type.getKeyType().isTypeOrSuperTypeOf(String.class);
     }
 }

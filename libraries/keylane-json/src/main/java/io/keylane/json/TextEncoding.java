@@ -1,5 +1,7 @@
 package io.keylane.json;
 
+import io.keylane.api.serialization.VarLongs;
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonEncoding;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -48,11 +50,25 @@ final class TextEncoding {
     }
 
     static boolean isValid(Charset charset, byte[] bytes, int offset, int length) {
-        try {
-            return charset.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)) != null;
+        if (charset.equals(StandardCharsets.UTF_8) && isAscii(bytes, offset, length)) {
+            return true;
+        }
+        try { return charset.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)) != null;
         } catch (CharacterCodingException invalid) {
             return false;
         }
+    }
+
+    private static boolean isAscii(byte[] bytes, int offset, int length) {
+        long combinedBits = 0;
+        int index = offset;
+        for (; index <= offset + length - Long.BYTES; index += Long.BYTES) {
+            combinedBits |= VarLongs.readWord(bytes, index);
+        }
+        for (; index < offset + length; index++) {
+            combinedBits |= bytes[index];
+        }
+        return (combinedBits & 0x8080808080808080L) == 0;
     }
 
     /** @throws MalformedBytesException unless the bytes are valid in the encoding that they start with */

@@ -1,5 +1,6 @@
 package io.keylane.json;
 
+import java.util.Currency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -154,5 +155,14 @@ class JsonFormatTest {
 
     private static String findConflict(String declaredFormat) {
         return FormatEvolution.findConflict(FORMAT.getFormat(), declaredFormat);
+    }
+
+    @Test
+    void storesMapWithIncomparableKeysButRefusesItInKey() {
+        record Prices(Map<Currency, Long> amounts) {}
+        JsonFormat<Prices> format = JsonFormat.forClass(Prices.class);
+        var prices = new Prices(Map.of(Currency.getInstance("USD"), 1L, Currency.getInstance("EUR"), 2L));
+        assertThat(format.fromBytes(format.toBytes(prices))).isEqualTo(prices);
+        assertThatThrownBy(format::checkUsableForKeys).hasMessageContaining("not Comparable");
     }
 }

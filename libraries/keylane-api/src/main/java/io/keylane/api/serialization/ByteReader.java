@@ -46,16 +46,13 @@ public final class ByteReader {
     }
 
     public long readVarLong() {
-        long value = readByte();
-        return value >= 0 ? value : readVarLongWord();
-    }
-
-    /** Decodes the number whose first byte was read. */
-    private long readVarLongWord() {
-        int start = position - 1;
-        long word = start + Long.BYTES <= array.length ? VarLongs.readWord(array, start) : -1;
+        int start = position;
+        if (start > array.length - Long.BYTES) {
+            return readVarLongBytes();
+        }
+        long word = VarLongs.readWord(array, start);
         int length = VarLongs.countBytes(word);
-        if (length > Long.BYTES || length > limit - start) {
+        if (length > Math.min(Long.BYTES, limit - start)) {
             return readVarLongBytes();
         }
         position = start + length;
@@ -63,8 +60,8 @@ public final class ByteReader {
     }
 
     private long readVarLongBytes() {
-        long value = array[position - 1] & 0x7f;
-        for (int shift = 7; shift < Long.SIZE; shift += 7) {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
             byte next = readByte();
             value |= (next & 0x7fL) << shift;
             if (next >= 0) {
@@ -76,6 +73,16 @@ public final class ByteReader {
 
     /** Reads an unsigned variable-width number that must fit a non-negative int. */
     public int readVarInt() {
+        // Most are lengths below 128, for which a predicted branch is faster than decoding a word.
+        int start = position;
+        if (start < limit && array[start] >= 0) {
+            position = start + 1;
+            return array[start];
+        }
+        return readLargeVarInt();
+    }
+
+    private int readLargeVarInt() {
         long value = readVarLong();
         if (value >>> 31 != 0) {
             throw new MalformedBytesException("Expected a non-negative 32-bit number before position=" + position);
@@ -103,6 +110,34 @@ public final class ByteReader {
 
     public String readUtf8(int length) {
         return new String(array, skipBytes(length), length, StandardCharsets.UTF_8);
+    }
+
+    /** Like {@link #readUtf8}, but refuses malformed bytes, whose replacement would make different keys equal. */
+    @SuppressWarnings("deprecation") // That constructor is correct for ASCII, and small enough to be inlined.
+    String readValidUtf8(int length) {
+        int start = skipBytes(length);
+        return isShortAscii(start, length) ? new String(array, 0, start, length) : decodeValidUtf8(start, length);
+    }
+
+    private boolean isShortAscii(int start, int length) {
+        if (start > array.length - 2 * Long.BYTES) {
+            return false;
+        }
+        int count = VarLongs.countAsciiBytes(VarLongs.readWord(array, start));
+        // Adds the second word's count only if the first is 8.
+        count += VarLongs.countAsciiBytes(VarLongs.readWord(array, start + Long.BYTES)) & -(count >>> 3);
+        return length <= count;
+    }
+
+    private String decodeValidUtf8(int start, int length) {
+        String text = new String(array, start, length, StandardCharsets.UTF_8);
+        if (text.indexOf('\uFFFD') >= 0) {
+            byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+            if (!Arrays.equals(encoded, 0, encoded.length, array, start, start + length)) {
+                throw new MalformedBytesException("the bytes are not valid UTF-8");
+            }
+        }
+        return text;
     }
 
     /** Skips {@code length} bytes and returns the index of the first of them in {@link #getArray}. */

@@ -52,15 +52,21 @@ public final class ByteWriter {
 
     /** Writes an unsigned number in 1 to 10 bytes. */
     public void writeVarLong(long value) {
-        ensureCapacity(MAX_VAR_LONG_BYTES);
+        // Most are lengths below 128, for which a predicted branch is faster than encoding a word.
         if (value >>> 7 == 0) {
-            array[size++] = (byte) value;
-            return;
-        } else if (value >>> 56 != 0) {
-            writeVarLongBytes(value);
-            return;
+            writeByte((int) value);
+        } else {
+            writeVarLongWord(value);
         }
-        size += VarLongs.writeWord(array, size, value);
+    }
+
+    private void writeVarLongWord(long value) {
+        ensureCapacity(MAX_VAR_LONG_BYTES);
+        if (value >>> 56 != 0) {
+            writeVarLongBytes(value);
+        } else {
+            size += VarLongs.writeWord(array, size, value);
+        }
     }
 
     /** Changes no byte after the number. */
@@ -77,7 +83,7 @@ public final class ByteWriter {
 
     /** Writes a signed number in 1 to 10 bytes, with zigzag encoding. */
     public void writeSignedVarLong(long value) {
-        writeVarLong((value << 1) ^ (value >> 63));
+        writeVarLongWord((value << 1) ^ (value >> 63));
     }
 
     public void writeBytes(byte[] bytes) {

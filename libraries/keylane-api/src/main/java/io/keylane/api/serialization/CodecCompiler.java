@@ -1,5 +1,8 @@
 package io.keylane.api.serialization;
 
+import java.util.UUID;
+import java.time.Instant;
+import java.math.BigDecimal;
 import static java.lang.invoke.MethodHandles.dropArguments;
 import static java.lang.invoke.MethodHandles.filterArguments;
 import static java.lang.invoke.MethodHandles.foldArguments;
@@ -41,7 +44,7 @@ final class CodecCompiler {
             Map.entry(String.class, "String"),
             Map.entry(byte[].class, "ByteArray"),
             Map.entry(int[].class, "IntArray"),
-            Map.entry(long[].class, "LongArray"));
+            Map.entry(long[].class, "LongArray"), Map.entry(float[].class, "FloatArray"), Map.entry(double[].class, "DoubleArray"), Map.entry(BigDecimal.class, "Decimal"), Map.entry(Instant.class, "Instant"), Map.entry(UUID.class, "Uuid"));
 
     private static final Map<String, Method> ENCODING_METHODS = Arrays.stream(ValueEncoding.class.getDeclaredMethods())
             .collect(Collectors.toMap(Method::getName, method -> method));
@@ -94,12 +97,15 @@ final class CodecCompiler {
             AnnotatedType[] arguments = annotated.getAnnotatedActualTypeArguments();
             if (parameterized.getRawType() == List.class) {
                 return compileCollection("List", arguments, path);
-            } else if (parameterized.getRawType() == Map.class) {
+            } else if (parameterized.getRawType() == Set.class) {
+ return compileCollection("Set", arguments, path);
+} else if (parameterized.getRawType() == Map.class) {
                 return compileCollection("Map", arguments, path);
             }
         }
         throw new IllegalArgumentException(("Cannot serialize %s of type=%s: expected a primitive or its box, String,"
-                        + " an enum, byte[], int[], long[], a non-generic record, List<E> or Map<K, V>")
+                        + " BigDecimal, Instant, UUID, an enum, byte[], int[], long[], float[], double[],"
+ + " a non-generic record, List<E>, Set<E> or Map<K, V>")
                 .formatted(path, type.getType().getTypeName()));
     }
 

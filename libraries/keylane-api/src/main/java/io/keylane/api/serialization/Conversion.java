@@ -106,6 +106,12 @@ interface Conversion {
             case "List" ->
                 repeatConversion(compileType(
                         stored.children().get(0), declared.children().get(0), path + "[]"));
+            case "Set" -> repeatConversion(compileUniqueType(stored, declared, path, "element"));
+            case "float[]" -> repeatConversion(compilePrimitive("float"));
+            case "double[]" -> repeatConversion(compilePrimitive("double"));
+            case "BigDecimal" -> (header, reader, writer) -> ValueEncoding.writeDecimal(ValueEncoding.readDecimal(header, reader), writer);
+            case "Instant" -> (header, reader, writer) -> ValueEncoding.writeInstant(ValueEncoding.readInstant(header, reader), writer);
+            case "UUID" -> (header, reader, writer) -> ValueEncoding.writeUuid(ValueEncoding.readUuid(header, reader), writer);
             case "Map" -> compileMap(stored, declared, path);
             case "int[]", "long[]" -> repeatConversion(compilePrimitive("long"));
             case "String", "byte[]" ->
@@ -131,14 +137,19 @@ interface Conversion {
                 ValueEncoding.writeHeader((Integer) ValueEncoding.readEnum(ordinals, ordinal), writer);
     }
 
-    private static BodyConversion compileMap(Layout stored, Layout declared, String path) {
-        Layout storedKey = stored.children().get(0);
-        Layout declaredKey = declared.children().get(0);
-        Conversion key = compileType(storedKey, declaredKey, path + "[key]");
-        // Without one of their components, two keys could become equal.
-        if (!storedKey.children().isEmpty() && !storedKey.equals(declaredKey)) {
-            throw createConflict(path, "is a Map whose key type has changed");
+    /** Converts the keys of a map or the elements of a set. Without one of their components, two could become equal. */
+    private static Conversion compileUniqueType(Layout stored, Layout declared, String path, String role) {
+        Layout storedType = stored.children().get(0);
+        Layout declaredType = declared.children().get(0);
+        Conversion conversion = compileType(storedType, declaredType, path + "[" + role + "]");
+        if (!storedType.children().isEmpty() && !storedType.equals(declaredType)) {
+            throw createConflict(path, "is a %s whose %s type has changed".formatted(stored.kind(), role));
         }
+        return conversion;
+    }
+
+    private static BodyConversion compileMap(Layout stored, Layout declared, String path) {
+        Conversion key = compileUniqueType(stored, declared, path, "key");
         Conversion value =
                 compileType(stored.children().get(1), declared.children().get(1), path + "[]");
         return repeatConversion((reader, writer) -> {

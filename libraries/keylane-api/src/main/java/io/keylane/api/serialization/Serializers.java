@@ -9,8 +9,7 @@ import java.util.function.Function;
 /** The built-in serializers. Scalars have the same bytes as in Kafka's serializers, so keys hash alike in both. */
 public final class Serializers {
     /** UTF-8 without a length. */
-    public static final Serializer<String> STRING = new ScalarSerializer<>(
-            "string", String.class, true, (value, writer) -> writer.writeUtf8(value), Serializers::readValidUtf8);
+    public static final Serializer<String> STRING = new StringSerializer();
 
     public static final Serializer<Long> LONG = new ScalarSerializer<>(
             "long", Long.class, true, (value, writer) -> writer.writeLong(value), ByteReader::readLong);
@@ -37,8 +36,9 @@ public final class Serializers {
     /**
      * Derives a serializer from a record's components. This is slow: keep the result in a constant.
      *
-     * <p>A component may be a primitive or its box, a {@code String}, an enum, {@code byte[]}, {@code int[]}, {@code
-     * long[]}, a record, or a {@code List} or {@code Map} of these. Any reference may be null. The format names the
+     * <p>A component may be a primitive or its box, a {@code String}, {@code BigDecimal}, {@code Instant} or {@code UUID}, an
+     * enum, {@code byte[]}, {@code int[]}, {@code long[]}, {@code float[]}, {@code double[]}, a record, or a {@code List}, {@code Set}
+     * or {@code Map} of these. Any reference may be null. The format names the
      * components, their types and enum constants, but no classes.
      *
      * @throws IllegalArgumentException if a component has another type, or if the record contains its own type
@@ -55,21 +55,37 @@ public final class Serializers {
         return new RecordSerializer<>(recordClass, CodecCompiler.compileRoot(recordClass, true));
     }
 
-    /** Replacing malformed bytes would make different keys equal. */
-    private static String readValidUtf8(ByteReader reader) {
-        return readValidUtf8(reader.getRemainingBytes(), reader);
-    }
-
-    static String readValidUtf8(int length, ByteReader reader) {
-        int start = reader.getPosition();
-        String text = reader.readUtf8(length);
-        if (text.indexOf('\uFFFD') >= 0) {
-            byte[] encoded = text.getBytes(UTF_8);
-            if (!Arrays.equals(encoded, 0, encoded.length, reader.getArray(), start, reader.getPosition())) {
-                throw new MalformedBytesException("the bytes are not valid UTF-8");
-            }
+    /** A class of its own, so that the JIT can inline the most common serializer of keys. */
+    private static final class StringSerializer implements Serializer<String> {
+        @Override
+        public void write(String value, ByteWriter writer) {
+            writer.writeUtf8(value);
         }
-        return text;
+
+        @Override
+        public String read(ByteReader reader) {
+            return reader.readValidUtf8(reader.getRemainingBytes());
+        }
+
+        @Override
+        public String getFormat() {
+            return "string";
+        }
+
+        @Override
+        public boolean isImmutable() {
+            return true;
+        }
+
+        @Override
+        public boolean isLossless() {
+            return true;
+        }
+
+        @Override
+        public Class<String> getValueClass() {
+            return String.class;
+        }
     }
 
     private record ScalarSerializer<T>(

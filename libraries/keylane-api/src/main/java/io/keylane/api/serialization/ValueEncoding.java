@@ -1,5 +1,11 @@
 package io.keylane.api.serialization;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.UUID;
+import java.time.Instant;
+import java.math.BigInteger;
+import java.math.BigDecimal;
 import io.keylane.api.function.InvalidRecordException;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
@@ -13,7 +19,8 @@ import java.util.Map;
  *
  * <p>Integers are zigzag varints. A reference starts with a varint that is 0 for null and otherwise its <i>header</i>
  * plus 1. The header is the length of a string, array or collection, the ordinal of an enum constant, the component
- * count of a record (see {@link RecordSerializer} for the outermost one), or 0 for a box.
+ * count of a record (see {@link RecordSerializer} for the outermost one), 0 for a box or a UUID, the length of a
+ * decimal's unscaled value, or the nanoseconds of an instant.
  *
  * <p>Every value takes at least one byte, so the remaining input bounds each length before anything is allocated.
  */
@@ -140,7 +147,7 @@ final class ValueEncoding {
     }
 
     static String readString(int length, ByteReader reader) {
-        return Serializers.readValidUtf8(length, reader);
+        return reader.readValidUtf8(length);
     }
 
     static void writeEnum(Enum<?> value, ByteWriter writer) {
@@ -190,6 +197,68 @@ final class ValueEncoding {
         return values;
     }
 
+    static void writeFloatArray(float[] values, ByteWriter writer) {
+        writeHeader(values.length, writer);
+        for (float value : values) {
+            writeFloat(value, writer);
+        }
+    }
+
+    static float[] readFloatArray(int length, ByteReader reader) {
+        float[] values = new float[checkLength(length, reader)];
+        for (int index = 0; index < length; index++) {
+            values[index] = readFloat(reader);
+        }
+        return values;
+    }
+
+    static void writeDoubleArray(double[] values, ByteWriter writer) {
+        writeHeader(values.length, writer);
+        for (double value : values) {
+            writeDouble(value, writer);
+        }
+    }
+
+    static double[] readDoubleArray(int length, ByteReader reader) {
+        double[] values = new double[checkLength(length, reader)];
+        for (int index = 0; index < length; index++) {
+            values[index] = readDouble(reader);
+        }
+        return values;
+    }
+
+    static void writeDecimal(BigDecimal value, ByteWriter writer) {
+        writeByteArray(value.unscaledValue().toByteArray(), writer);
+        writeInt(value.scale(), writer);
+    }
+
+    static BigDecimal readDecimal(int length, ByteReader reader) {
+        int offset = reader.skipBytes((int) checkRange(length, 1, Integer.MAX_VALUE));
+        return new BigDecimal(new BigInteger(reader.getArray(), offset, length), readInt(reader));
+    }
+
+    static void writeInstant(Instant value, ByteWriter writer) {
+        writeHeader(value.getNano(), writer);
+        writeLong(value.getEpochSecond(), writer);
+    }
+
+    static Instant readInstant(int nanos, ByteReader reader) {
+        return Instant.ofEpochSecond(
+                checkRange(readLong(reader), Instant.MIN.getEpochSecond(), Instant.MAX.getEpochSecond()),
+                checkRange(nanos, 0, 999_999_999));
+    }
+
+    static void writeUuid(UUID value, ByteWriter writer) {
+        writeHeader(0, writer);
+        writer.writeLong(value.getMostSignificantBits());
+        writer.writeLong(value.getLeastSignificantBits());
+    }
+
+    static UUID readUuid(int header, ByteReader reader) {
+        checkHeader(0, "a UUID", header);
+        return new UUID(reader.readLong(), reader.readLong());
+    }
+
     static void writeList(MethodHandle elementEncoder, List<?> elements, ByteWriter writer) throws Throwable {
         writeHeader(elements.size(), writer);
         for (Object element : elements) {
@@ -205,6 +274,22 @@ final class ValueEncoding {
         return elements;
     }
 
+    /** Orders the elements by their bytes, so that equal sets give equal bytes. */
+    static void writeSet(MethodHandle elementEncoder, Set<?> set, ByteWriter writer) throws Throwable {
+        writeHeader(set.size(), writer);
+        int start = writer.getSize();
+        List<byte[]> elements = new ArrayList<>(set.size());
+        for (Object element : set) {
+            elementEncoder.invokeExact(element, writer);
+            elements.add(removeSuffix(start, writer));
+        }
+        writeSorted(elements, writer);
+    }
+
+    static Set<Object> readSet(MethodHandle elementDecoder, int size, ByteReader reader) throws Throwable {
+        return new LinkedHashSet<>(readList(elementDecoder, size, reader));
+    }
+
     /** Orders the entries by their bytes, so that equal maps give equal bytes. */
     static void writeMap(MethodHandle keyEncoder, MethodHandle valueEncoder, Map<?, ?> map, ByteWriter writer)
             throws Throwable {
@@ -214,11 +299,20 @@ final class ValueEncoding {
         for (Map.Entry<?, ?> entry : map.entrySet()) {
             keyEncoder.invokeExact((Object) entry.getKey(), writer);
             valueEncoder.invokeExact((Object) entry.getValue(), writer);
-            entries.add(Arrays.copyOfRange(writer.getArray(), start, writer.getSize()));
-            writer.truncate(start);
+            entries.add(removeSuffix(start, writer));
         }
-        entries.sort(Arrays::compareUnsigned);
-        entries.forEach(writer::writeBytes);
+        writeSorted(entries, writer);
+    }
+
+    private static byte[] removeSuffix(int start, ByteWriter writer) {
+        byte[] suffix = Arrays.copyOfRange(writer.getArray(), start, writer.getSize());
+        writer.truncate(start);
+        return suffix;
+    }
+
+    private static void writeSorted(List<byte[]> values, ByteWriter writer) {
+        values.sort(Arrays::compareUnsigned);
+        values.forEach(writer::writeBytes);
     }
 
     static Map<Object, Object> readMap(MethodHandle keyDecoder, MethodHandle valueDecoder, int size, ByteReader reader)

@@ -22,6 +22,11 @@ public final class VarLongs {
         return (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3) + 1;
     }
 
+    /** Returns the number of bytes of {@code word} before the first with its highest bit set. */
+    static int countAsciiBytes(long word) {
+        return Long.numberOfTrailingZeros(word & CONTINUATION_BITS) >>> 3;
+    }
+
     /** Returns the number that starts {@code word}, which must end within it. */
     public static long decodeWord(long word) {
         long endBits = ~word & CONTINUATION_BITS;
@@ -33,7 +38,7 @@ public final class VarLongs {
 
     /** Overwrites 8 bytes, and returns how many of them hold {@code value}, which has at most 56 bits. */
     static int writeWord(byte[] bytes, int offset, long value) {
-        int lastIndex = (63 - Long.numberOfLeadingZeros(value | 1)) / 7;
+        int lastIndex = ((63 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8; // Divides by 7.
         long word = (value & 0x000000000fffffffL) | ((value & 0x00fffffff0000000L) << 4);
         word = (word & 0x00003fff00003fffL) | ((word & 0x0fffc0000fffc000L) << 2);
         word = (word & 0x007f007f007f007fL) | ((word & 0x3f803f803f803f80L) << 1);

@@ -1,5 +1,10 @@
 package io.keylane.api.serialization;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.UUID;
+import java.math.BigDecimal;
+import java.time.LocalTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -51,7 +56,7 @@ class SerializersTest {
 
     private record Chain(List<Chain> next) {}
 
-    private record Timed(List<Instant> times) {}
+    private record Timed(List<LocalTime> times) {}
 
     private static final Serializer<Scalars> SCALARS = Serializers.forRecord(Scalars.class);
     private static final Serializer<Leaf> LEAF = Serializers.forRecord(Leaf.class);
@@ -170,10 +175,43 @@ class SerializersTest {
         assertThatThrownBy(() -> strict.fromBytes(bytes)).isInstanceOf(MalformedBytesException.class);
     }
 
+    private record Features(BigDecimal amount, Instant time, UUID id, float[] weights, double[] means, Set<String> tags) {}
+
+    private record LaterFeatures(
+            long count, Set<String> tags, double[] means, float[] weights, UUID id, Instant time, BigDecimal amount) {}
+
+    @Property
+    void roundTripsAndConvertsLibraryTypes(
+            @ForAll BigDecimal amount, @ForAll short scale, @ForAll long number, @ForAll float[] weights, @ForAll double[] means) {
+        Serializer<Features> serializer = Serializers.forRecord(Features.class);
+        var features = new Features(
+                amount.scaleByPowerOfTen(scale),
+                Instant.ofEpochSecond(number >> 10, (int) number),
+                new UUID(number, ~number),
+                weights,
+                means,
+                new LinkedHashSet<>(List.of("a", "é")));
+        byte[] bytes = serializer.toBytes(features);
+        assertThat(serializer.fromBytes(bytes)).usingRecursiveComparison().isEqualTo(features);
+
+        Serializer<LaterFeatures> later = Serializers.forRecord(LaterFeatures.class);
+        assertThat(later.withFormatHistory(List.of(serializer.getFormat(), later.getFormat())).fromBytes(bytes))
+.usingRecursiveComparison().isEqualTo(new LaterFeatures(0, features.tags(), means, weights, features.id(), features.time(), features.amount()));
+    }
+
+    @Test
+    void givesEqualSetsEqualBytes() {
+        record Tags(Set<String> tags) {}
+        Serializer<Tags> serializer = Serializers.forRecord(Tags.class);
+        assertThat(serializer.toBytes(new Tags(new LinkedHashSet<>(Arrays.asList("b", null, "a")))))
+                .isEqualTo(serializer.toBytes(new Tags(new LinkedHashSet<>(Arrays.asList("a", "b", null)))));
+        assertThat(serializer.isImmutable()).isFalse();
+    }
+
     @Test
     void namesUnsupportedComponent() {
         assertThatThrownBy(() -> Serializers.forRecord(Timed.class))
-                .hasMessageContaining("Timed.times[] of type=java.time.Instant");
+                .hasMessageContaining("Timed.times[] of type=java.time.LocalTime");
         assertThatThrownBy(() -> Serializers.forRecord(Chain.class)).hasMessageContaining("must not contain itself");
     }
 }

@@ -1,5 +1,7 @@
 package io.keylane.transfer.state;
 
+import java.util.UUID;
+import java.time.Instant;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -32,7 +34,7 @@ final class MapJson {
             return constant.name();
         } else if (key instanceof byte[] bytes) {
             return Base64.getEncoder().encodeToString(bytes);
-        } else if (key instanceof String || key instanceof Character || key instanceof Number) {
+        } else if (key instanceof String || key instanceof Character || key instanceof Number || key instanceof Instant || key instanceof UUID) {
             return key.toString();
         }
         return RecordJson.MAPPER.writeValueAsString(key);
@@ -45,7 +47,7 @@ final class MapJson {
         }
         boolean isText = keyClass.isEnum()
                 || keyClass == Character.class
-                || keyClass == byte[].class
+                || keyClass == byte[].class || keyClass == Instant.class || keyClass == UUID.class
                 || keyClass == Float.class
                 || keyClass == Double.class;
         Object key = isText

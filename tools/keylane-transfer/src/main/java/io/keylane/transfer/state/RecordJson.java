@@ -1,5 +1,8 @@
 package io.keylane.transfer.state;
 
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.time.format.DateTimeParseException;
+import java.time.Instant;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -56,7 +59,8 @@ final class RecordJson {
     private static SimpleModule createModule() {
         SimpleModule module = new SimpleModule(RecordJson.class.getName());
         module.addSerializer(Record.class, new RecordWriter());
-        module.addSerializer(new MapJson.MapWriter());
+        module.addSerializer(Instant.class, ToStringSerializer.instance);
+module.addSerializer(new MapJson.MapWriter());
         module.setDeserializers(new Parsers());
         return module;
     }
@@ -151,13 +155,27 @@ final class RecordJson {
         }
     }
 
+    private static final class InstantParser extends JsonDeserializer<Instant> {
+        @Override
+        public Instant deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            try {
+                return Instant.parse(parser.getText());
+            } catch (DateTimeParseException quotesValue) {
+                throw JsonMappingException.from(parser, "Expected an ISO 8601 instant");
+            }
+        }
+    }
+
     private static final class Parsers extends SimpleDeserializers {
         private static final long serialVersionUID = 1;
 
         @Override
         public @Nullable JsonDeserializer<?> findBeanDeserializer(
                 JavaType type, DeserializationConfig config, BeanDescription description) {
-            return type.isRecordType() ? new RecordParser(type, config) : null;
+            if (type.hasRawClass(Instant.class)) {
+return new InstantParser();
+}
+return type.isRecordType() ? new RecordParser(type, config) : null;
         }
 
         @Override

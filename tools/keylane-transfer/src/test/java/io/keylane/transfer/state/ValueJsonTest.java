@@ -1,5 +1,9 @@
 package io.keylane.transfer.state;
 
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.UUID;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -180,5 +184,20 @@ class ValueJsonTest {
         assertThat(renderJson(serializer, new Score(0))).isEqualTo("{}");
         assertThatThrownBy(() -> renderJson(serializer, new Score(60)))
                 .hasMessageContainingAll("format='score'", "an import would change the value");
+    }
+
+    @Test
+    void importsExportedLibraryTypes() throws IOException {
+        record Features(Map<Instant, BigDecimal> amounts, Map<UUID, Instant> times, Set<UUID> ids, float[] weights, double[] means) {}
+        Serializer<Features> serializer = Serializers.forRecord(Features.class);
+        var value = new Features(
+                Map.of(Instant.ofEpochSecond(1, 2), new BigDecimal("1.50"), Instant.MAX, new BigDecimal("1E+3")),
+                Map.of(new UUID(1, 2), Instant.MIN),
+                Set.of(new UUID(3, 4), new UUID(5, 6)),
+                new float[] {0.1f, Float.NaN},
+                new double[] {-0.0, Double.NEGATIVE_INFINITY});
+        byte[] json = renderJson(serializer, value).getBytes(UTF_8);
+        assertThat(serializer.toBytes(new ValueJson<>(serializer).parseValue("v", json, 0, json.length)))
+                .isEqualTo(serializer.toBytes(value));
     }
 }
