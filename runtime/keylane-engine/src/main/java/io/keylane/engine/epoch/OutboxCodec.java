@@ -14,7 +14,7 @@ import net.jpountz.lz4.LZ4Factory;
  * empty | format version (1 byte), uncompressed length (variable-width), Zstandard frame
  * </pre>
  *
- * Version 1 has an LZ4 block instead of the frame. Small outboxes are written in it. Version 3 adds the exchange log:
+ * Version 1 has an LZ4 block instead of the frame. Output and small logs are written in it. Version 3 adds the exchange log:
  *
  * <pre>
  * 3 (1 byte), length of the output (variable-width), output as above, exchange log as above
@@ -40,19 +40,24 @@ public final class OutboxCodec {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(LOG_FORMAT_VERSION);
         writer.writeSizedBytes(output, 0, output.length);
-        writer.writeBytes(encodeOutbox(exchangeLog));
+        writer.writeBytes(encodeSection(exchangeLog, exchangeLog.length >= MIN_ZSTANDARD_BYTES));
         return writer.toByteArray();
     }
 
-    public static byte[] encodeOutbox(byte[] records) {
+    /** Uses LZ4, which takes half the time of Zstandard; see journal/codecs.md. */
+public static byte[] encodeOutbox(byte[] records) {
+return encodeSection(records, false);
+}
+
+private static byte[] encodeSection(byte[] records, boolean usesZstandard) {
         if (records.length == 0) {
             return records;
         }
         ByteWriter header = new ByteWriter();
-        boolean isSmall = records.length < MIN_ZSTANDARD_BYTES;
-        header.writeByte(isSmall ? LZ4_FORMAT_VERSION : FORMAT_VERSION);
+        
+        header.writeByte(usesZstandard ? FORMAT_VERSION : LZ4_FORMAT_VERSION);
         header.writeVarLong(records.length);
-        if (!isSmall) {
+        if (usesZstandard) {
             return Compression.compressBytes(header.toByteArray(), records);
         }
         header.writeBytes(LZ4.compress(records));
