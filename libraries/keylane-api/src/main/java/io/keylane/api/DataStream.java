@@ -117,7 +117,7 @@ public final class DataStream<T> {
     /** Publishes each record exactly once, when its checkpoint has completed. */
     public void writeTo(Sink<? super T> sink) {
         Sink<? super T> effectiveSink = graph.getInterceptor().interceptSink(sink);
-        graph.requireDestination(effectiveSink.getDestination());
+        graph.addDestination(effectiveSink.getDestination());
         addOperation(new Operation.Write<>(effectiveSink));
     }
 

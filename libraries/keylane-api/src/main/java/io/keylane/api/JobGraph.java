@@ -23,7 +23,7 @@ public final class JobGraph {
     private final List<GraphNode> nodes = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
     private final Set<String> confirmedRemovals = new TreeSet<>();
-    private @Nullable Destination destination;
+    private final List<Destination> destinations = new ArrayList<>();
     private @Nullable List<GraphNode> finalNodes;
     private GraphInterceptor interceptor = GraphInterceptor.NONE;
     private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
@@ -165,9 +165,9 @@ public final class JobGraph {
         return null;
     }
 
-    /** Returns the destination that all sinks share, or null if the job has no sink. */
-    public @Nullable Destination getDestination() {
-        return destination;
+    /** Returns the distinct destinations of the sinks, in the order of their first use. */
+    public List<Destination> getDestinations() {
+        return List.copyOf(destinations);
     }
 
     /** Makes {@code newInterceptor} see each source, sink and keyed function that is added from now on. */
@@ -198,11 +198,12 @@ public final class JobGraph {
         }
     }
 
-    void requireDestination(Destination sinkDestination) {
-        if (destination != null && !destination.equals(sinkDestination)) {
-            throw new IllegalArgumentException("All sinks of a job must share one destination, but found %s and %s"
-                    .formatted(destination, sinkDestination));
+    void addDestination(Destination destination) {
+        int index = destinations.indexOf(destination);
+        if (index < 0) {
+            destinations.add(destination);
+        } else {
+            destinations.set(index, destinations.get(index).mergeWith(destination));
         }
-        destination = destination == null ? sinkDestination : destination.mergeWith(sinkDestination);
     }
 }

@@ -1,5 +1,7 @@
 package io.keylane.files;
 
+import java.util.Objects;
+import io.keylane.api.connector.RollingPolicy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.connector.ConnectorException;
@@ -20,7 +22,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An output directory. Its subdirectory {@code .keylane} holds the progress of each output stream. */
-record FileDestination(Path directory) implements Destination {
+record FileDestination(Path directory, @Nullable RollingPolicy rollingPolicy) implements Destination {
     private static final String PROGRESS_DIRECTORY = ".keylane";
     private static final int JOB_TAG_LENGTH = 8;
     private static final Pattern STREAM_PATTERN = Pattern.compile("([0-9a-f]{8})-([0-9]+)");
@@ -89,6 +91,30 @@ record FileDestination(Path directory) implements Destination {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    @Override
+    public @Nullable RollingPolicy getRollingPolicy() {
+        return rollingPolicy;
+    }
+
+    @Override
+    public Destination mergeWith(Destination other) {
+        if (!Objects.equals(rollingPolicy, other.getRollingPolicy())) {
+            throw new IllegalArgumentException("The sinks of %s must roll alike, but have %s and %s"
+                    .formatted(this, rollingPolicy, other.getRollingPolicy()));
+        }
+        return this;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof FileDestination destination && directory.equals(destination.directory);
+    }
+
+    @Override
+    public int hashCode() {
+        return directory.hashCode();
     }
 
     @Override

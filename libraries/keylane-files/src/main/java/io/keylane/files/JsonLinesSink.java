@@ -1,5 +1,7 @@
 package io.keylane.files;
 
+import java.time.Duration;
+import io.keylane.api.connector.RollingPolicy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.connector.ConnectorException;
@@ -28,9 +30,12 @@ public final class JsonLinesSink<T> implements Sink<T> {
     private final JsonFormat<? super T> format;
 
     private JsonLinesSink(Path directory, String subdirectory, JsonFormat<? super T> format) {
-        this.destination = new FileDestination(
-                LocalPaths.requireLocalPath(directory).toAbsolutePath().normalize());
-        this.subdirectory = subdirectory.getBytes(UTF_8);
+        this(new FileDestination(LocalPaths.requireLocalPath(directory).toAbsolutePath().normalize(), null), subdirectory.getBytes(UTF_8), format);
+    }
+
+    private JsonLinesSink(FileDestination destination, byte[] subdirectory, JsonFormat<? super T> format) {
+        this.destination = destination;
+        this.subdirectory = subdirectory;
         this.format = format;
     }
 
@@ -47,6 +52,12 @@ public final class JsonLinesSink<T> implements Sink<T> {
                     .formatted(subdirectory));
         }
         return new JsonLinesSink<>(directory, subdirectory, format);
+    }
+
+    /** Returns a sink that writes a file per {@code targetBytes} or {@code maxDelay} instead of per checkpoint; see {@link RollingPolicy}. */
+    public JsonLinesSink<T> withRolling(long targetBytes, Duration maxDelay) {
+        return new JsonLinesSink<>(
+                new FileDestination(destination.directory(), new RollingPolicy(targetBytes, maxDelay)), subdirectory, format);
     }
 
     @Override

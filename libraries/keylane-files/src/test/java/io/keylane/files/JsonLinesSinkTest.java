@@ -119,7 +119,7 @@ class JsonLinesSinkTest {
     void refusesTheOutputOfAnotherRunAndACorruptCommitRecord() throws IOException {
         publishNumber(openWriter(), 0);
 
-        assertThatThrownBy(() -> new FileDestination(directory).openStream("other", 0))
+        assertThatThrownBy(() -> new FileDestination(directory, null).openStream("other", 0))
                 .isInstanceOf(ConnectorException.class)
                 .hasMessageContaining("another job or an earlier run");
         try (Stream<Path> paths = Files.walk(directory)) {
@@ -135,7 +135,7 @@ class JsonLinesSinkTest {
 
     @Test
     void letsOnlyAnAcceptedSuccessorAddToTheOutput() throws IOException {
-        FileDestination destination = new FileDestination(directory);
+        FileDestination destination = new FileDestination(directory, null);
         publishNumber(openWriter(), 0);
 
         assertThat(destination.isAdmitted("successor")).isFalse();
@@ -158,7 +158,7 @@ class JsonLinesSinkTest {
             publishNumber(earlierRun, 7);
             deleteOutput();
         }
-        publishNumber(new FileDestination(directory).openStream("other", 0), 0);
+        publishNumber(new FileDestination(directory, null).openStream("other", 0), 0);
 
         assertThatThrownBy(() -> publishNumber(earlierRun, 0))
                 .isInstanceOfAny(ConnectorException.class, UncheckedIOException.class);
@@ -172,7 +172,7 @@ class JsonLinesSinkTest {
     @RepeatedTest(20)
     void letsAtMostOneOfConcurrentRunsPublish() throws IOException {
         List<StreamWriter> writers = IntStream.range(0, 3)
-                .mapToObj(index -> new FileDestination(directory).openStream("run-" + index, 0))
+                .mapToObj(index -> new FileDestination(directory, null).openStream("run-" + index, 0))
                 .toList();
         writers.stream()
                 .map(writer -> CompletableFuture.runAsync(
@@ -198,7 +198,7 @@ class JsonLinesSinkTest {
 
     @Test
     void ordersFileNamesAcrossWorkersAndRestores() throws IOException {
-        FileDestination destination = new FileDestination(directory);
+        FileDestination destination = new FileDestination(directory, null);
         int number = 0;
         for (String job : List.of("a", "b", "c", "d")) {
             if (number > 0) {
@@ -249,7 +249,7 @@ class JsonLinesSinkTest {
 
     @Test
     void findsOutputOfAnyJobWithoutProgress() throws IOException {
-        var destination = new FileDestination(directory);
+        var destination = new FileDestination(directory, null);
         publishNumber(openWriter(), 0);
         assertThat(destination.mayHaveUntrackedOutput("other")).isFalse();
 
@@ -273,12 +273,12 @@ class JsonLinesSinkTest {
     void findsUntrackedOutputOnlyInFilesWithJobTag(String name, boolean isUntracked) throws IOException {
         Files.createFile(Files.createDirectory(directory.resolve("first")).resolve(name));
 
-        assertThat(new FileDestination(directory).mayHaveUntrackedOutput(JOB_INSTANCE_ID))
+        assertThat(new FileDestination(directory, null).mayHaveUntrackedOutput(JOB_INSTANCE_ID))
                 .isEqualTo(isUntracked);
     }
 
     private StreamWriter openWriter() {
-        return new FileDestination(directory).openStream(JOB_INSTANCE_ID, 0);
+        return new FileDestination(directory, null).openStream(JOB_INSTANCE_ID, 0);
     }
 
     private static int readNextNumber(StreamWriter writer) {

@@ -53,7 +53,7 @@ class FraudJobTest {
         Path file = Files.writeString(directory.resolve("kafka.properties"), "\uFEFFclient.rack=é\r\nlinger.ms=1\r\n");
         JobGraph fromFile = buildGraph("--kafka-properties-file=" + file, "--kafka-property=linger.ms=2");
         JobGraph fromOptions = buildGraph("--kafka-property=client.rack=é", "--kafka-property=linger.ms=2");
-        assertThat(fromFile.getDestination()).isEqualTo(fromOptions.getDestination());
+        assertThat(fromFile.getDestinations()).isEqualTo(fromOptions.getDestinations());
     }
 
     @Test

@@ -55,6 +55,11 @@ public interface Destination {
         return List.of();
     }
 
+    /** Returns null to receive the output of each checkpoint at once. Must not block. */
+    default @Nullable RollingPolicy getRollingPolicy() {
+        return null;
+    }
+
     /** Returns the instance that publishes for the sinks of this one and of the equal {@code other}. Must not block. */
     default Destination mergeWith(Destination other) {
         return other;

@@ -186,7 +186,7 @@ class SerializersTest {
         Serializer<Features> serializer = Serializers.forRecord(Features.class);
         var features = new Features(
                 amount.scaleByPowerOfTen(scale),
-                Instant.ofEpochSecond(number >> 10, (int) number),
+                Instant.ofEpochSecond(number >> 10, number % 1_000_000_000),
                 new UUID(number, ~number),
                 weights,
                 means,

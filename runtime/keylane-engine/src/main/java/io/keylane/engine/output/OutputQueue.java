@@ -93,7 +93,7 @@ final class OutputQueue {
             EpochOutput output = epochs.removeFirst();
             slices.addAll(output.slices);
             remainingBytes -= output.remainingBytes;
-            progress = new StreamProgress(start.attempt(), output.epoch + 1, 0);
+            progress = start.withPosition(output.epoch + 1, 0);
         }
         if (progress != null) {
             return new Transaction(slices, progress);
@@ -106,9 +106,9 @@ final class OutputQueue {
         List<Transaction.Slice> slices = output.removeRecords(Long.MAX_VALUE, maxTransactionBytes.getAsLong());
         if (output.remainingBytes > 0) {
             return new Transaction(
-                    slices, new StreamProgress(start.attempt(), output.epoch, output.removedRecordCount));
+                    slices, start.withPosition(output.epoch, output.removedRecordCount));
         }
         epochs.removeFirst();
-        return new Transaction(slices, new StreamProgress(start.attempt(), output.epoch + 1, 0));
+        return new Transaction(slices, start.withPosition(output.epoch + 1, 0));
     }
 }

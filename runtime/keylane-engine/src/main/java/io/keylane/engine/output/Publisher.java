@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes one worker's output in one attempt. Its steps are:
+ * Publishes one worker's output in one attempt, to one stream in each destination. Its steps are:
  *
  * <ol>
  *   <li>Open, and so fence, all streams of its share. Progress is read only afterwards, because that read may wait for
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Finish each of these streams for the parent attempt.
  *   <li>Commit a start marker to its own stream. A replaced worker that opens the stream later finds the marker and
  *       publishes nothing. The takeover is now complete.
- *   <li>Publish completed epochs from memory. Publications overlap only if the writer defers its progress.
+ *   <li>Publish completed epochs from memory. Each destination proceeds by itself.
  * </ol>
  *
  * <p>Any error ends the publisher. A stream is never reopened within an attempt, because that could fence a successor.
@@ -39,30 +39,23 @@ public final class Publisher {
         void handleFailure(Failure failure);
     }
 
-    /** A publication, and the epoch of its first record. */
-    private record Publication(long byteCount, long firstEpoch) {}
-
-    private static final int MAX_OVERLAPPING_PUBLICATIONS = 16;
+    /** One stream of the worker's share in one destination. */
+private record Stream(Destination destination, DestinationTag tag, StreamHandle handle) {}
 
     private final Environment environment;
     private final ControlMessage.Assignment assignment;
     private final int workerIndex;
-    private final @Nullable Destination destination;
+    private final List<Destination> destinations;
     private final PageReader pageReader;
     private final PublisherSettings settings;
     private final Listener listener;
     private final ClaimPolicy claimPolicy;
-    private final StreamProgress startMarker;
-    private final OutputQueue queue;
-    private final DeferredProgress progress;
+    private final List<Stream> streams = new ArrayList<>();
+    private final List<DestinationPublisher> publishers = new ArrayList<>();
 
-    /** The streams of this worker's share; the first is its own. Empty for a job without sinks. */
-    private final List<StreamHandle> streams = new ArrayList<>();
+    /** The takeovers whose progress has no conflict. They start together, so that a refusal changes no destination. */
+    private final List<Runnable> checkedTakeovers = new ArrayList<>();
 
-    /** Those that are not yet visible, of which the writer has returned from the first {@code returnedCount}. */
-    private final ArrayDeque<Publication> publications = new ArrayDeque<>();
-
-    private int returnedCount;
     private int unopenedStreamCount;
     private int unfinishedStreamCount;
     private boolean isTakeoverComplete;
@@ -70,40 +63,35 @@ public final class Publisher {
     private boolean isClosed;
     private long completedEpoch;
 
-    private long unpublishedBytes;
+    
 
     /** The epochs with records after the published epoch. */
     private final ArrayDeque<Long> outputEpochs = new ArrayDeque<>();
 
     private long publishedOutputEpoch;
 
-    /** {@code destination} is null for a job without sinks. The publisher closes {@code pageReader}. */
+    /** {@code destinations} is empty for a job without sinks. The publisher closes {@code pageReader}. */
     public Publisher(
             Environment environment,
             String jobName,
             ControlMessage.Assignment assignment,
             int workerIndex,
-            @Nullable Destination destination,
-            PageReader pageReader,
+            List<Destination> destinations, PageReader pageReader,
             PublisherSettings settings,
             Listener listener) {
         this.environment = environment;
         this.assignment = assignment;
         this.workerIndex = workerIndex;
-        this.destination = destination;
+        this.destinations = destinations;
         this.pageReader = pageReader;
         this.settings = settings;
         this.listener = listener;
         claimPolicy = new ClaimPolicy(
                 jobName, settings.repeatedInstanceIds(), assignment.takeover().discardedInstanceIds());
         completedEpoch = assignment.parent().epoch();
-        progress = new DeferredProgress(
-                environment.getMainLoop(),
-                completedEpoch,
-                (isFinal, onStored) -> streams.get(0).storeProgress(isFinal, onStored),
-                listener::handlePublisherProgress);
-        startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0, getStreamCount(assignment));
-        queue = new OutputQueue(startMarker, () -> getMaxTransactionBytes(streams.get(0)));
+        for (int index = 0; index < destinations.size(); index++) {
+            addDestination(destinations.get(index), new DestinationTag(index, destinations.size()));
+        }
     }
 
     static int getStreamCount(ControlMessage.Assignment assignment) {
@@ -111,50 +99,46 @@ public final class Publisher {
     }
 
     public void start() {
-        int workerCount = assignment.workers().size();
-        int streamCount = getStreamCount(assignment);
-        int[] streamIndexes = IntStream.iterate(workerIndex, index -> index < streamCount, index -> index + workerCount)
-                .toArray();
-        unopenedStreamCount = streamIndexes.length;
-        unfinishedStreamCount = streamIndexes.length;
-        for (int streamIndex : streamIndexes) {
-            if (destination == null) {
-                requireNoUnpublishedOutput(streamIndex);
-            } else {
-                StreamHandle stream = new StreamHandle(environment, streamIndex, this::reportFailure);
-                streams.add(stream);
-                stream.openStream(destination, assignment.jobInstanceId(), this::handleStreamOpened);
-            }
+        unopenedStreamCount = streams.size();
+        unfinishedStreamCount = listStreamIndexes().size() * Math.max(1, destinations.size());
+        if (destinations.isEmpty()) {
+            listStreamIndexes().forEach(this::requireNoUnpublishedOutput);
+        }
+        for (Stream stream : streams) {
+            stream.handle.openStream(stream.destination, assignment.jobInstanceId(), this::handleStreamOpened);
         }
     }
 
     /** Adds the outboxes of the next epoch in task order, before the worker acknowledges that epoch. */
     public void addEpoch(long epoch, List<byte[]> outboxes) {
-        queue.addEpoch(epoch, outboxes);
-        long byteCount = outboxes.stream().mapToLong(outbox -> outbox.length).sum();
-        unpublishedBytes += byteCount;
-        if (byteCount > 0) {
+        publishers.forEach(publisher -> publisher.addEpoch(epoch, outboxes));
+if (outboxes.stream().anyMatch(outbox -> outbox.length > 0)) {
             outputEpochs.addLast(epoch);
         }
     }
 
     public void completeCheckpoint(long epoch) {
         completedEpoch = Math.max(completedEpoch, epoch);
-        publishCompletedEpochs();
+publishers.forEach(publisher -> publisher.completeCheckpoint(epoch));
+reportProgressWithoutSinks();
     }
 
     public boolean isTakeoverComplete() {
         return isTakeoverComplete;
     }
 
-    /** Returns the epoch through which this attempt's output is visible; initially the parent's epoch. */
+    /** Returns the epoch through which this attempt's output is visible, initially the parent's. Output that a rolling policy delays counts only if there is no other. */
     public long getVisibleEpoch() {
-        return progress.getVisibleEpoch();
+        return publishers.stream().filter(publisher -> !publisher.hasRollingPolicy()).mapToLong(DestinationPublisher::getVisibleEpoch).min().orElseGet(this::getPublishedEpoch);
     }
 
     /** Returns the epoch through which the output is visible and its progress is stored, so that no takeover needs its outboxes. */
     public long getPublishedEpoch() {
-        return progress.getStoredEpoch();
+        long epoch = isTakeoverComplete ? completedEpoch : assignment.parent().epoch();
+        for (DestinationPublisher publisher : publishers) {
+            epoch = Math.min(epoch, publisher.getStoredEpoch());
+        }
+        return epoch;
     }
 
     public StreamPosition getStreamPosition() {
@@ -167,21 +151,50 @@ public final class Publisher {
 
     /** Must precede the completion of a stop's last checkpoint. */
     public void setStopping(boolean isStopping) {
-        progress.setStopping(isStopping);
+        publishers.forEach(publisher -> publisher.setStopping(isStopping));
     }
 
+    /** Declares that no rolling policy needs to wait for further output. */
+public void endInput() {
+publishers.forEach(DestinationPublisher::endInput);
+}
+
+/** The destinations share the outboxes in memory, so the slowest one determines their size. */
     public long getUnpublishedBytes() {
-        return unpublishedBytes;
+        long byteCount = 0;
+        for (DestinationPublisher publisher : publishers) {
+            byteCount = Math.max(byteCount, publisher.getUnpublishedBytes());
+        }
+        return byteCount;
     }
 
     public boolean isOverBudget() {
-        return unpublishedBytes > settings.maxUnpublishedBytes();
+        return getUnpublishedBytes() > settings.maxUnpublishedBytes();
     }
 
     public void close() {
         isClosed = true;
-        streams.forEach(StreamHandle::close);
+        publishers.forEach(publisher -> publisher.setRunning(false));
+        streams.forEach(stream -> stream.handle.close());
         pageReader.close();
+    }
+
+    /** Returns this worker's share of the streams; the first is its own. */
+    private List<Integer> listStreamIndexes() {
+        int workerCount = assignment.workers().size();
+        return IntStream.iterate(workerIndex, index -> index < getStreamCount(assignment), index -> index + workerCount).boxed().toList();
+    }
+
+    private void addDestination(Destination destination, DestinationTag tag) {
+        var startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0, getStreamCount(assignment), tag);
+        for (int streamIndex : listStreamIndexes()) {
+            StreamHandle handle = new StreamHandle(environment, streamIndex, this::reportFailure);
+            streams.add(new Stream(destination, tag, handle));
+            if (streamIndex == workerIndex) {
+                publishers.add(new DestinationPublisher(
+                        environment.getMainLoop(), handle, startMarker, destination.getRollingPolicy(), settings, listener::handlePublisherProgress));
+            }
+        }
     }
 
     /** A job whose sinks were removed must not drop what its earlier version has committed. */
@@ -191,55 +204,50 @@ public final class Publisher {
                 .formatted(streamIndex, assignment.parent());
         new StreamTakeover(
                         assignment,
-                        streamIndex,
-                        pageReader,
-                        settings::maxTransactionBytes,
+                        streamIndex, DestinationTag.SINGLE, pageReader, settings::maxTransactionBytes,
                         (transaction, onCommitted) -> reportConflict(message),
                         this::handleStreamFinished)
                 .resumeFromPublishedEpoch();
     }
 
     private void handleStreamOpened() {
-        if (--unopenedStreamCount > 0) {
-            return;
+        if (--unopenedStreamCount == 0) {
+            streams.forEach(this::readProgress);
         }
-        for (StreamHandle stream : streams) {
-            var takeover = new StreamTakeover(
-                    assignment,
-                    stream.getStreamIndex(),
-                    pageReader,
-                    () -> getMaxTransactionBytes(stream),
-                    (transaction, onVisible) -> stream.publishTransaction(transaction, unused -> onVisible.run()),
-                    () -> handleParentOutputPublished(stream));
-            if (stream.getStreamIndex() == 0) {
-                stream.claimTargets(
-                        Objects.requireNonNull(destination),
-                        assignment.jobInstanceId(),
-                        claimPolicy,
-                        takeover::findRetirement);
+    }
+
+    private void readProgress(Stream stream) {
+        StreamHandle handle = stream.handle;
+        var takeover = new StreamTakeover(
+                assignment,
+                handle.getStreamIndex(),
+                stream.tag,
+                pageReader,
+                () -> Math.min(settings.maxTransactionBytes(), handle.getMaxPublicationBytes()),
+                (transaction, onVisible) -> handle.publishTransaction(transaction, unused -> onVisible.run()),
+                () -> handleParentOutputPublished(stream));
+        if (handle.getStreamIndex() == 0) {
+            handle.claimTargets(stream.destination, assignment.jobInstanceId(), claimPolicy, takeover::findRetirement);
+        }
+        handle.readProgress(stream.destination, assignment.jobInstanceId(), takeover::isReplayable, stored -> {
+            String conflict = takeover.findStoredConflict(stored);
+            if (conflict != null) {
+                reportConflict(conflict);
+                return;
             }
-            stream.readProgress(
-                    Objects.requireNonNull(destination),
-                    assignment.jobInstanceId(),
-                    takeover::isReplayable,
-                    stored -> takeover.resumeFromProgress(stored, this::reportConflict));
-        }
+            checkedTakeovers.add(() -> takeover.resumeFromProgress(stored, this::reportConflict));
+            if (checkedTakeovers.size() == streams.size()) {
+                checkedTakeovers.forEach(Runnable::run);
+            }
+        });
     }
 
-    private long getMaxTransactionBytes(StreamHandle stream) {
-        return Math.min(settings.maxTransactionBytes(), stream.getMaxPublicationBytes());
-    }
-
-    private void handleParentOutputPublished(StreamHandle stream) {
-        if (stream.getStreamIndex() == workerIndex) {
-            stream.startAttempt(startMarker, defersProgress -> {
-                progress.beginPublication();
-                progress.endPublication(defersProgress, false);
-                handleStreamFinished();
-            });
+    private void handleParentOutputPublished(Stream stream) {
+        if (stream.handle.getStreamIndex() == workerIndex) {
+            publishers.get(stream.tag.index()).storeStartMarker(this::handleStreamFinished);
         } else {
-            stream.finishStream(() -> {
-                stream.close();
+            stream.handle.finishStream(() -> {
+                stream.handle.close();
                 handleStreamFinished();
             });
         }
@@ -248,43 +256,15 @@ public final class Publisher {
     private void handleStreamFinished() {
         if (--unfinishedStreamCount == 0) {
             isTakeoverComplete = true;
-            publishCompletedEpochs();
+            publishers.forEach(publisher -> publisher.setRunning(!isClosed));
+            reportProgressWithoutSinks();
         }
     }
 
-    private void publishCompletedEpochs() {
-        if (!isTakeoverComplete || isClosed) {
-            return;
+    private void reportProgressWithoutSinks() {
+        if (publishers.isEmpty() && isTakeoverComplete && !isClosed) {
+            listener.handlePublisherProgress();
         }
-        while (queue.getFirstEpoch() <= completedEpoch && canStartPublication()) {
-            long firstEpoch = queue.getFirstEpoch();
-            Transaction transaction = Objects.requireNonNull(queue.removeTransaction(completedEpoch));
-            publications.addLast(new Publication(transaction.getByteCount(), firstEpoch));
-            progress.beginPublication();
-            streams.get(0).publishTransaction(transaction, this::handlePublicationResult);
-        }
-        progress.setVisibleEpoch(publications.isEmpty() ? completedEpoch : publications.getFirst().firstEpoch - 1);
-        listener.handlePublisherProgress();
-    }
-
-    /** At most one publication waits behind the running call, so that a slow writer receives merged epochs. */
-    private boolean canStartPublication() {
-        return publications.isEmpty()
-                || (progress.isDeferred()
-                        && publications.size() < MAX_OVERLAPPING_PUBLICATIONS
-                        && publications.size() - returnedCount < 2
-                        && publications.stream()
-                                        .mapToLong(Publication::byteCount)
-                                        .sum()
-                                < settings.maxTransactionBytes());
-    }
-
-    private void handlePublicationResult(StreamHandle.PublicationResult result) {
-        for (returnedCount++; returnedCount > result.pendingCount(); returnedCount--) {
-            unpublishedBytes -= publications.removeFirst().byteCount;
-        }
-        progress.endPublication(result.defersProgress(), !publications.isEmpty());
-        publishCompletedEpochs();
     }
 
     private void reportConflict(String message) {

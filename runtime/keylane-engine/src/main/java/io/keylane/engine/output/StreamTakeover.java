@@ -29,6 +29,10 @@ final class StreamTakeover {
     private final ControlMessage.Assignment assignment;
     private final CheckpointId parent;
     private final int streamIndex;
+
+/** The destination's tag in the new attempt. */
+private final DestinationTag tag;
+
     private final PageReader pageReader;
     private final LongSupplier maxTransactionBytes;
     private final BiConsumer<Transaction, Runnable> publisher;
@@ -40,14 +44,14 @@ final class StreamTakeover {
     /** {@code publisher} commits a transaction and then runs the callback. */
     StreamTakeover(
             ControlMessage.Assignment assignment,
-            int streamIndex,
-            PageReader pageReader,
+            int streamIndex, DestinationTag tag, PageReader pageReader,
             LongSupplier maxTransactionBytes,
             BiConsumer<Transaction, Runnable> publisher,
             Runnable onFinished) {
         this.assignment = assignment;
         this.parent = assignment.getStreamParent(streamIndex);
         this.streamIndex = streamIndex;
+this.tag = tag;
         this.pageReader = pageReader;
         this.maxTransactionBytes = maxTransactionBytes;
         this.publisher = publisher;
@@ -55,6 +59,12 @@ final class StreamTakeover {
         List<int[]> outboxShards = assignment.takeover().outboxShards();
         boolean hasParentStream = streamIndex < outboxShards.size() && !parent.equals(CheckpointId.INITIAL);
         this.shards = hasParentStream ? outboxShards.get(streamIndex) : new int[0];
+    }
+
+    /** Returns why publishing after {@code storedProgress} is unsafe, or null. */
+    @Nullable
+    String findStoredConflict(Optional<StreamProgress> storedProgress) {
+        return storedProgress.filter(this::isMarkerOfDiscardedRestore).isPresent() ? null : findConflict(storedProgress.orElse(null));
     }
 
     /** Continues after the stream's stored progress, or calls {@code onConflict} with why publishing is unsafe. */
@@ -73,8 +83,8 @@ final class StreamTakeover {
         } else if (progress.epoch() > assignment.takeover().publishedEpoch()) {
             publishFrom(progress);
         } else {
-            resumeFromPublishedEpoch();
-        }
+publishFrom(progress.withPosition(assignment.takeover().publishedEpoch() + 1, 0));
+}
     }
 
     /** Continues after the epoch through which the coordinators know that all output is visible. */
@@ -114,7 +124,7 @@ final class StreamTakeover {
             resumeFromProgress(Optional.empty(), onConflict);
             return;
         }
-        var progress = new StreamProgress(parent.attempt(), marker.epoch(), 0);
+        var progress = new StreamProgress(parent.attempt(), marker.epoch(), 0, 0, tag);
         String conflict = findConflict(progress);
         if (conflict != null) {
             onConflict.accept(conflict);
@@ -155,8 +165,14 @@ final class StreamTakeover {
         }
         if (shards.length > 0 && (progress == null || progress.attempt() < parent.attempt())) {
             return ("Output stream %d has no progress record of attempt=%d, which completed checkpoint %s. The record"
-                            + " was deleted or the job has another destination, so output could be lost or repeated.")
+                            + " was deleted or the job has another destination, so output could be lost or repeated."
+ + " To add a destination, restore a savepoint of the stopped job with --replace.")
                     .formatted(streamIndex, parent.attempt(), parent);
+        }
+        if (progress != null && progress.tag().destinationCount() > tag.destinationCount() && mayHaveUnpublishedOutput()) {
+            return ("The job has %d of its former %d destinations, but output stream %d may have unpublished output up to checkpoint %s."
+                            + " Run the job with all of them and stop it before removing one.")
+                    .formatted(tag.destinationCount(), progress.tag().destinationCount(), streamIndex, parent);
         }
         if (progress != null && isBehindDeletedOutput(progress)) {
             return ("Output stream %d is at epoch=%d, but its later output was published and is no longer stored. The"
@@ -164,6 +180,10 @@ final class StreamTakeover {
                     .formatted(streamIndex, progress.epoch(), StreamWriter.LOST_OUTPUT_REMEDY);
         }
         return null;
+    }
+
+    private boolean mayHaveUnpublishedOutput() {
+        return shards.length > 0 && assignment.takeover().publishedEpoch() < parent.epoch();
     }
 
     /** An epoch without records leaves no progress, so progress below the published epoch proves no loss by itself. */

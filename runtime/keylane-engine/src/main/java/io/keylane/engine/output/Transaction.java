@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /** Consecutive records of a stream, and the stream's progress after them. It is immutable. */
 record Transaction(List<Slice> slices, StreamProgress progress) implements EncodedRecords {
-    /** A range of an outbox that holds whole records. */
+    /** A range of an outbox that holds whole records, also those of other destinations. */
     record Slice(byte[] outbox, int offset, int length) {}
 
     long getByteCount() {
@@ -26,7 +26,10 @@ record Transaction(List<Slice> slices, StreamProgress progress) implements Encod
             ByteReader recordReader = new ByteReader(slice.outbox());
             while (sliceReader.getRemainingBytes() > 0) {
                 int length = sliceReader.readVarInt();
-                consumer.accept(recordReader.reset(slice.outbox(), sliceReader.skipBytes(length), length));
+                recordReader.reset(slice.outbox(), sliceReader.skipBytes(length), length);
+                if (progress.tag().matchRecord(recordReader)) {
+                    consumer.accept(recordReader);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.output.DestinationTag;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.function.FlatMapFunction;
@@ -183,7 +184,7 @@ final class Pipeline {
                     output::emit);
         }
 
-        Sink<Object> sink = ((Operation.Write<Object>) operation).sink();
+        Sink<Object> sink = DestinationTag.tagSink(graph, ((Operation.Write<Object>) operation).sink());
         BiConsumer<Object, ByteWriter> encoder =
                 fragment == null ? sink::encodeRecord : fragment.createSinkEncoder(sink);
         return createOutboxConsumer(node, scope, encoder);

@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.function.Timer;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.output.Publisher;
@@ -204,7 +205,10 @@ final class Attempt {
     private void handleDurableEpoch(List<TaskCheckpoint> checkpoints) {
         long epoch = checkpoints.get(0).epoch();
         components.phases.recordStep(PhaseRecorder.Step.DURABLE, epoch);
-        components.publisher.addEpoch(
+        if (checkpoints.stream().allMatch(checkpoint -> checkpoint.watermark() == Timer.END_OF_INPUT_MILLIS)) {
+components.publisher.endInput();
+}
+components.publisher.addEpoch(
                 epoch, checkpoints.stream().map(TaskCheckpoint::outbox).toList());
         updatePause();
         onReportChanged.run();

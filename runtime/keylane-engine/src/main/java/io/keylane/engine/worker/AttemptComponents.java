@@ -130,7 +130,7 @@ final class AttemptComponents {
                 context.job().name(),
                 assignment,
                 workerIndex,
-                context.destination(),
+                context.destinations(),
                 outboxReader,
                 settings.publisher(),
                 publisherListener);

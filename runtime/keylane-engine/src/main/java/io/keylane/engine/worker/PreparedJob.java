@@ -1,5 +1,8 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.connector.ConnectorException;
+import java.util.HashMap;
+import java.util.stream.Collectors;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Destination;
@@ -85,8 +88,10 @@ public record PreparedJob(
 
     /** Returns what the job's connectors cannot reach, or an empty string. It does not block. */
     String describeOutage() {
-        Destination destination = discoveryGraph.getDestination();
-        String outage = destination == null ? "" : destination.describeOutage();
+        String outage = "";
+for (Destination destination : discoveryGraph.getDestinations()) {
+outage = outage.isEmpty() ? destination.describeOutage() : outage;
+}
         for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
             outage = outage.isEmpty() ? read.source().describeOutage() : outage;
         }
@@ -129,12 +134,11 @@ public record PreparedJob(
     }
 
     String getDestinationId() {
-        Destination destination = discoveryGraph.getDestination();
-        return destination == null ? "" : destination.getSystemId();
+        return discoveryGraph.getDestinations().stream().map(Destination::getSystemId).filter(id -> !id.isEmpty()).collect(Collectors.joining(","));
     }
 
     boolean hasSink() {
-        return graphs.get(0).getDestination() != null;
+        return !graphs.get(0).getDestinations().isEmpty();
     }
 
     /**
@@ -192,6 +196,16 @@ public record PreparedJob(
     public static void openSinks(JobGraph graph) {
         for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
             write.sink().open();
+        }
+        Map<String, Destination> destinationsBySystemId = new HashMap<>();
+        for (Destination destination : graph.getDestinations()) {
+            String systemId = destination.getSystemId();
+            Destination other = systemId.isEmpty() ? null : destinationsBySystemId.put(systemId, destination);
+            if (other != null) {
+                throw new ConnectorException(
+                        "The destinations %s and %s are one system, in which they would fence each other. Give their sinks the same settings"
+                                .formatted(other, destination));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import java.util.List;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.protocol.CheckpointId;
@@ -34,7 +35,7 @@ final class WarmUp {
         this.environment = new WarmUpEnvironment(
                 workerContext.environment(), assignment.parent(), warmUpId, this::handleStorageResponse);
         this.context = workerContext.createIsolatedContext(
-                environment, (jobInstanceId, streamIndex) -> new DiscardingWriter());
+                environment, List.of((jobInstanceId, streamIndex) -> new DiscardingWriter()));
         this.attemptNumber = assignment.attempt();
         this.attempt = new Attempt(context, assignment, 0, () -> {});
         this.onFinished = onFinished;

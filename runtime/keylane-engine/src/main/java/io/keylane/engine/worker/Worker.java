@@ -90,7 +90,7 @@ public final class Worker implements MessageHandler {
         this.context = new WorkerContext(
                 environment,
                 job,
-                job.graphs().get(0).getDestination(),
+                job.graphs().get(0).getDestinations(),
                 taskLoops,
                 new EffectBudget(settings.maxEffectBytes(), job.graphs().size(), settings.heapBytes()),
                 settings,

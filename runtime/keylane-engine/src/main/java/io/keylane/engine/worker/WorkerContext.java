@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What all attempts of one worker share.
  *
- * @param destination null for a job without sinks
+ * @param destinations null for a job without sinks
  * @param taskLoops one per task thread
  * @param caches one per task slot. Slot i runs the worker's task i with graph i of {@code job}
  */
 record WorkerContext(
         Environment environment,
         PreparedJob job,
-        @Nullable Destination destination,
+        List<Destination> destinations,
         List<TimedLoop> taskLoops,
         ThreadLayout threads,
         EffectBudget effectBudget,
@@ -34,7 +34,7 @@ record WorkerContext(
     WorkerContext(
             Environment environment,
             PreparedJob job,
-            @Nullable Destination destination,
+            List<Destination> destinations,
             List<TimedLoop> taskLoops,
             EffectBudget effectBudget,
             WorkerSettings settings,
@@ -42,7 +42,7 @@ record WorkerContext(
         this(
                 environment,
                 job,
-                destination,
+                destinations,
                 taskLoops,
                 new ThreadLayout(job.graphs().size(), taskLoops.size()),
                 effectBudget,
@@ -57,8 +57,8 @@ record WorkerContext(
     }
 
     /** Returns a context on the same task slots, whose messages, output and meters are separate. */
-    WorkerContext createIsolatedContext(Environment newEnvironment, Destination newDestination) {
+    WorkerContext createIsolatedContext(Environment newEnvironment, List<Destination> newDestinations) {
         return new WorkerContext(
-                newEnvironment, job, newDestination, taskLoops, effectBudget, settings, new CompositeMeterRegistry());
+                newEnvironment, job, newDestinations, taskLoops, effectBudget, settings, new CompositeMeterRegistry());
     }
 }

@@ -1,5 +1,6 @@
 package io.keylane.engine.output;
 
+import io.keylane.api.connector.RollingPolicy;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamSnapshot;
@@ -25,6 +26,7 @@ public final class FakeDestination implements Destination {
     public boolean hasUntrackedOutput;
     final List<TargetClaim> claims = new ArrayList<>();
     int claimCount;
+@Nullable RollingPolicy rollingPolicy;
     boolean defersProgress;
 
     /** Whether a publication stays pending while another is announced. */
@@ -45,7 +47,12 @@ public final class FakeDestination implements Destination {
         return recordsByStream.computeIfAbsent(streamIndex, unused -> new ArrayList<>());
     }
 
-    /** Gives the next job instance streams of its own, as a real destination does. The records stay. */
+    @Override
+public @Nullable RollingPolicy getRollingPolicy() {
+return rollingPolicy;
+}
+
+/** Gives the next job instance streams of its own, as a real destination does. The records stay. */
     public void clearProgress() {
         progressByStream.clear();
     }

@@ -1,5 +1,6 @@
 package io.keylane.engine.output;
 
+import io.keylane.api.connector.RollingPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.Destination;
@@ -451,6 +452,94 @@ class PublisherTest {
         assertSingleFailure(true, "no sink");
     }
 
+    @Test
+    void rollsArchiveBySizeTimeBudgetAndStopWithoutDelayingOtherDestination() {
+        FakeDestination archive = createArchive();
+        Publisher publisher = startWithDestinations(1, CheckpointId.INITIAL, 0, destination, archive);
+        commitTaggedEpoch(publisher, 1, "\0score", "\1a");
+        assertThat(destination.getRecords(0)).containsExactly("score");
+        assertThat(archive.getRecords(0)).isEmpty();
+        assertThat(List.of(publisher.getVisibleEpoch(), publisher.getPublishedEpoch())).containsExactly(1L, 0L);
+
+        commitTaggedEpoch(publisher, 2, "\1nine-byte");
+        assertThat(archive.getRecords(0)).containsExactly("a", "nine-byte");
+        assertThat(archive.transactionCount).isEqualTo(STREAM_COUNT + 1);
+
+        commitTaggedEpoch(publisher, 3, "\1time");
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(2);
+        cluster.runFor(RollingPolicy.MAX_DELAY);
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(3);
+
+        commitTaggedEpoch(publisher, 4, "\1budget", "\0" + "x".repeat(100));
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(4);
+
+        commitTaggedEpoch(publisher, 5, "\1stop");
+        publisher.setStopping(true);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(archive.getRecords(0)).containsExactly("a", "nine-byte", "time", "budget", "stop");
+        assertThat(publisher.getUnpublishedBytes()).isZero();
+    }
+
+    @Test
+    void finishesEachDestinationFromItsOwnProgressAfterTheirOrderChanges() {
+        FakeDestination archive = createArchive();
+        Publisher first = startWithDestinations(1, CheckpointId.INITIAL, 0, destination, archive);
+        commitTaggedEpoch(first, 1, "\0a", "\1b");
+        first.close();
+        commitTaggedEpoch(first, 2, "\1c", "\0d");
+
+        Publisher second = startWithDestinations(2, new CheckpointId(1, 2), 0, archive, destination);
+        commitTaggedEpoch(second, 3, "\0ten-bytes.", "\1e");
+        assertThat(destination.getRecords(0)).containsExactly("a", "d", "e");
+        assertThat(archive.getRecords(0)).containsExactly("b", "c", "ten-bytes.");
+    }
+
+    @Test
+    void permitsRemovalOfDestinationOnlyAfterItsOutputIsPublished() {
+        FakeDestination archive = createArchive();
+        commitTaggedEpoch(startWithDestinations(1, CheckpointId.INITIAL, 0, destination, archive), 1, "\1a");
+        startSingleWorker(2, new CheckpointId(1, 1));
+        assertSingleFailure(true, "1 of its former 2 destinations");
+
+        assertThat(startWithDestinations(3, new CheckpointId(1, 1), 1, destination).isTakeoverComplete()).isTrue();
+    }
+
+    @Test
+    void refusesAddedDestinationWithoutChangingTheFormerOne() {
+        addEpoch(startFirstAttempt().get(0), 0, 1, 1, 0);
+        startWithDestinations(2, new CheckpointId(1, 1), 0, destination, createArchive());
+        assertThat(failures).hasSize(STREAM_COUNT).allMatch(failure -> failure.message().contains("To add a destination"));
+
+        startSingleWorker(3, new CheckpointId(1, 1));
+        assertThat(destination.getRecords(0)).containsExactly("1/0/0");
+    }
+
+    private static FakeDestination createArchive() {
+        var archive = new FakeDestination();
+        archive.rollingPolicy = new RollingPolicy(10, RollingPolicy.MAX_DELAY);
+        return archive;
+    }
+
+    /** Starts all workers, and returns the first. */
+    private Publisher startWithDestinations(int attempt, CheckpointId parent, long publishedEpoch, Destination... destinations) {
+        ControlMessage.Assignment assignment = createAssignment(attempt, parent, STREAM_COUNT, publishedEpoch);
+        List<Publisher> publishers = IntStream.range(0, STREAM_COUNT)
+                .mapToObj(workerIndex -> createPublisherForAll(assignment, workerIndex, List.of(destinations)))
+                .toList();
+        publishers.forEach(Publisher::start);
+        cluster.runFor(SETTLE_TIME);
+        return publishers.get(0);
+    }
+
+    /** The first character of each record is the index of its destination. */
+    private void commitTaggedEpoch(Publisher publisher, long epoch, String... records) {
+        byte[] outbox = encodeOutbox(List.of(records));
+        storageNodes.forEach(storage -> storage.getOutboxes(0).put(epoch, OutboxCodec.encodeOutbox(outbox)));
+        publisher.addEpoch(epoch, List.of(outbox));
+publisher.completeCheckpoint(epoch);
+cluster.runFor(Duration.ofSeconds(5));
+    }
+
     private void assertSingleFailure(boolean isFatal, String expectedText) {
         assertThat(failures).hasSize(1);
         assertThat(failures.get(0).isFatal()).isEqualTo(isFatal);
@@ -508,6 +597,10 @@ class PublisherTest {
 
     private Publisher createPublisher(
             ControlMessage.Assignment assignment, int workerIndex, @Nullable Destination jobDestination) {
+        return createPublisherForAll(assignment, workerIndex, jobDestination == null ? List.of() : List.of(jobDestination));
+    }
+
+    private Publisher createPublisherForAll(ControlMessage.Assignment assignment, int workerIndex, List<Destination> destinations) {
         SimulatedNode node = cluster.startNode("process-" + processCount++);
         var client = new StorageMessage.Client(1, assignment.attempt(), -1);
         var pageReader = new PageReader(
@@ -515,7 +608,7 @@ class PublisherTest {
                 assignment.placement());
         node.getTransport().setHandler((senderName, message) -> pageReader.handleResponse((StorageMessage) message));
         return new Publisher(
-                node, "job", assignment, workerIndex, jobDestination, pageReader, SETTINGS, new Publisher.Listener() {
+                node, "job", assignment, workerIndex, destinations, pageReader, SETTINGS, new Publisher.Listener() {
                     @Override
                     public void handlePublisherProgress() {}
 

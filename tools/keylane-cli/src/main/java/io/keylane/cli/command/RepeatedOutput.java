@@ -17,15 +17,14 @@ final class RepeatedOutput {
     /** Returns {@code spec} with workers that may repeat the output of the instances that have claimed the job's targets by now. */
     static ClusterSpec acceptCurrentClaims(ClusterSpec spec) {
         JobGraph graph = spec.buildGraph();
-        Destination destination = graph.getDestination();
-        if (destination == null) {
+        if (graph.getDestinations().isEmpty()) {
             return spec;
         }
         String jobName = WorkerConfiguration.getJobName(spec.settings(), spec.jobName());
         try {
             PreparedJob.openSinks(graph);
-            List<String> instanceIds =
-                    new ClaimPolicy(jobName, List.of(), List.of()).listConflictingIds(destination.listClaims(jobName));
+            var policy = new ClaimPolicy(jobName, List.of(), List.of());
+List<String> instanceIds = graph.getDestinations().stream().flatMap(destination -> policy.listConflictingIds(destination.listClaims(jobName)).stream()).distinct().toList();
             return spec.withSetting(WorkerConfiguration.REPEAT_OUTPUT_OF.name(), String.join(",", instanceIds));
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);

@@ -26,8 +26,7 @@ public record ClaimGuard(
 
     @Override
     public void checkOutput(String instanceId, boolean isFinal) {
-        Destination destination = graph.getDestination();
-        if (destination == null) {
+        if (graph.getDestinations().isEmpty()) {
             return;
         }
         OutputResponse job = replacedJob.get();
@@ -41,12 +40,12 @@ public record ClaimGuard(
         };
         if (isFinal) {
             // The final check of progressGuard blocks the predecessor, so a refusal must precede it.
-            checkClaims.accept(destination.listClaims(jobName));
-            progressGuard.checkOutput(instanceId, true);
-            destination.claimTargets(jobName, instanceId, checkClaims);
+            graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
+progressGuard.checkOutput(instanceId, true);
+            graph.getDestinations().forEach(destination -> destination.claimTargets(jobName, instanceId, checkClaims));
         } else {
             progressGuard.checkOutput(instanceId, false);
-            checkClaims.accept(destination.listClaims(jobName));
+graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
         }
     }
 }

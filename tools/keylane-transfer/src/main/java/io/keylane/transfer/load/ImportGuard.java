@@ -35,8 +35,7 @@ public record ImportGuard(
 
     @Override
     public void checkOutput(String instanceId, boolean isFinal) {
-        Destination destination = graph.getDestination();
-        if (destination == null) {
+        if (graph.getDestinations().isEmpty()) {
             return;
         }
         try {
@@ -44,17 +43,18 @@ public record ImportGuard(
             OutputResponse job = replacedJob.get();
             CheckpointId checkpoint = parseCheckpoint();
             String exportedId = header.jobInstanceId();
-            OutputSuccession source = checkpoint == null || exportedId == null
+            OutputGuard progressGuard = OutputGuard.forDestinations(graph, destination -> {
+                OutputSuccession source = checkpoint == null || exportedId == null
                     ? null
-                    : new OutputSuccession(destination, exportedId, checkpoint, 0)
-                            .withDiscardedIds(job.discardedInstanceIds());
-            OutputGuard progressGuard = (id, isFinalCheck) -> checkProgress(destination, job, source, id, isFinalCheck);
+                    : new OutputSuccession(destination, exportedId, checkpoint, 0).withDiscardedIds(job.discardedInstanceIds());
+                return (id, isFinalCheck) -> checkProgress(destination, job, source, id, isFinalCheck);
+            });
             new ClaimGuard(
                             progressGuard,
                             () -> job,
                             jobName,
                             graph,
-                            source == null ? "" : source.predecessorId(),
+                            checkpoint == null || exportedId == null ? "" : exportedId,
                             repeatsOutput)
                     .checkOutput(instanceId, isFinal);
         } catch (ConnectorException exception) {

@@ -24,13 +24,23 @@ public interface OutputGuard {
     /** Is called before the load, and with {@code isFinal} directly before the imported job can start. */
     void checkOutput(String instanceId, boolean isFinal);
 
+    /** Combines one guard per destination. A final check can block the predecessor, so no destination may refuse before the first. */
+    static OutputGuard forDestinations(JobGraph graph, Function<Destination, OutputGuard> guardFactory) {
+        List<OutputGuard> guards = graph.getDestinations().stream().map(guardFactory).toList();
+        return (instanceId, isFinal) -> {
+            if (isFinal && guards.size() > 1) {
+                guards.forEach(guard -> guard.checkOutput(instanceId, false));
+            }
+            guards.forEach(guard -> guard.checkOutput(instanceId, isFinal));
+        };
+    }
+
     /** Returns a guard that, once this one has finally passed, lets the job add to the output in its destination. */
     default OutputGuard withExistingOutput(JobGraph graph) {
         return (instanceId, isFinal) -> {
             checkOutput(instanceId, isFinal);
-            Destination destination = graph.getDestination();
-            if (isFinal && destination != null) {
-                destination.acceptExistingOutput(instanceId);
+            if (isFinal) {
+graph.getDestinations().forEach(destination -> destination.acceptExistingOutput(instanceId));
             }
         };
     }
@@ -50,7 +60,7 @@ public interface OutputGuard {
             Supplier<OutputResponse> jobSupplier, JobGraph graph, List<SourcePosition> positions) {
         return (instanceId, isFinal) -> {
             String rewind = findRewind(jobSupplier.get(), graph, positions);
-            if (rewind != null && graph.getDestination() != null) {
+            if (rewind != null && !graph.getDestinations().isEmpty()) {
                 throw createRefusal(rewind);
             }
         };
@@ -92,21 +102,18 @@ public interface OutputGuard {
             JobGraph graph,
             List<SourcePosition> positions,
             Function<Destination, OutputSuccession> successionFactory) {
-        Destination destination = graph.getDestination();
-        if (destination == null) {
+        if (graph.getDestinations().isEmpty()) {
             return NONE;
         }
         PreparedJob.openSinks(graph);
         OutputGuard rewindGuard = forbidRewind(jobSupplier, graph, positions);
-        var succession = successionFactory.apply(destination);
-        return (instanceId, isFinal) -> {
+        return forDestinations(graph, destination -> (instanceId, isFinal) -> {
             rewindGuard.checkOutput(instanceId, isFinal);
             OutputResponse job = jobSupplier.get();
-            OutputSuccession current = succession
-                    .withDiscardedIds(job.discardedInstanceIds())
+            OutputSuccession current = successionFactory.apply(destination).withDiscardedIds(job.discardedInstanceIds())
                     .withJobOutput(job.isLogLost() ? "" : job.instanceId(), job.lastOutputEpoch(), job.checkpoint());
             requireExactContinuation(current, instanceId, isFinal);
-        };
+});
     }
 
     /** Refuses unless the predecessor's output ends where that of {@code instanceId} begins. */

@@ -9,8 +9,7 @@ import io.keylane.transfer.load.OutputGuard;
 record MirrorGuard(OutputGuard guard, JobGraph graph, SavepointManifest manifest) implements OutputGuard {
     @Override
     public void checkOutput(String instanceId, boolean isFinal) {
-        Destination destination = graph.getDestination();
-        if (destination != null) {
+        for (Destination destination : graph.getDestinations()) {
             // A mirror of the progress topic names the ids of the original topics.
             StreamSnapshot stream = destination.inspectStream(manifest.jobInstanceId(), 0);
             if (stream != null

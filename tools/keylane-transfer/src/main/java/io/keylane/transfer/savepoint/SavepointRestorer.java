@@ -86,16 +86,15 @@ public final class SavepointRestorer {
     /** Returns a guard that refuses nothing, and records that the savepoint's output was continued. */
     private static OutputGuard createRecordingGuard(
             ClusterClient client, JobGraph graph, Function<Destination, OutputSuccession> successionFactory) {
-        Destination destination = graph.getDestination();
-        if (destination == null) {
+        if (graph.getDestinations().isEmpty()) {
             return OutputGuard.NONE;
         }
         PreparedJob.openSinks(graph);
-        return (instanceId, isFinal) -> {
+        return OutputGuard.forDestinations(graph, destination -> (instanceId, isFinal) -> {
             if (isFinal) {
                 OutputGuard.recordSuccessor(
                         destination, successionFactory.apply(destination), client.describeOutput(), instanceId);
             }
-        };
+        });
     }
 }
