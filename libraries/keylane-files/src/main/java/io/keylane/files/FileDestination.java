@@ -1,11 +1,10 @@
 package io.keylane.files;
 
-import java.util.Objects;
-import io.keylane.api.connector.RollingPolicy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.RollingPolicy;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;

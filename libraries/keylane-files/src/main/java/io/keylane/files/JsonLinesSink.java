@@ -1,18 +1,18 @@
 package io.keylane.files;
 
-import java.time.Duration;
-import io.keylane.api.connector.RollingPolicy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.LocalPaths;
+import io.keylane.api.connector.RollingPolicy;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.json.JsonFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.regex.Pattern;
 
 /**
@@ -30,7 +30,11 @@ public final class JsonLinesSink<T> implements Sink<T> {
     private final JsonFormat<? super T> format;
 
     private JsonLinesSink(Path directory, String subdirectory, JsonFormat<? super T> format) {
-        this(new FileDestination(LocalPaths.requireLocalPath(directory).toAbsolutePath().normalize(), null), subdirectory.getBytes(UTF_8), format);
+        this(
+                new FileDestination(
+                        LocalPaths.requireLocalPath(directory).toAbsolutePath().normalize(), null),
+                subdirectory.getBytes(UTF_8),
+                format);
     }
 
     private JsonLinesSink(FileDestination destination, byte[] subdirectory, JsonFormat<? super T> format) {
@@ -57,7 +61,9 @@ public final class JsonLinesSink<T> implements Sink<T> {
     /** Returns a sink that writes a file per {@code targetBytes} or {@code maxDelay} instead of per checkpoint; see {@link RollingPolicy}. */
     public JsonLinesSink<T> withRolling(long targetBytes, Duration maxDelay) {
         return new JsonLinesSink<>(
-                new FileDestination(destination.directory(), new RollingPolicy(targetBytes, maxDelay)), subdirectory, format);
+                new FileDestination(destination.directory(), new RollingPolicy(targetBytes, maxDelay)),
+                subdirectory,
+                format);
     }
 
     @Override

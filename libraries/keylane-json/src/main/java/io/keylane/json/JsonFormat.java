@@ -78,7 +78,9 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         this.objectReader = repeatedNames.isEmpty()
                 ? reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 : reader.withAttribute(DuplicateFieldCheck.class, new DuplicateFieldCheck(repeatedNames));
-        this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT, SerializationFeature.FAIL_ON_ORDER_MAP_BY_INCOMPARABLE_KEY);
+        this.objectWriter = mapper.writer()
+                .without(
+                        SerializationFeature.INDENT_OUTPUT, SerializationFeature.FAIL_ON_ORDER_MAP_BY_INCOMPARABLE_KEY);
         this.storedReader = StoredJsonDecoder.createReader(mapper, objectReader);
         this.storedDecoder = null;
         this.readsStoredKeys = false;
@@ -263,7 +265,9 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     @Override
     public Serializer<T> withStoredKeyFormat(String storedFormat) {
         ObjectWriter sortingWriter = objectWriter.with(SerializationFeature.FAIL_ON_ORDER_MAP_BY_INCOMPARABLE_KEY);
-ObjectWriter keyWriter = KeyFormats.hasFirstReleaseBytes(storedFormat) ? MapperBuilder.toFirstReleaseWriter(mapper, sortingWriter) : sortingWriter;
+        ObjectWriter keyWriter = KeyFormats.hasFirstReleaseBytes(storedFormat)
+                ? MapperBuilder.toFirstReleaseWriter(mapper, sortingWriter)
+                : sortingWriter;
         // Only the keys of an annotated format are known to be stored with canonical trees.
         boolean sortsTrees = KeyFormats.isAnnotated(storedFormat) && !KeyFormats.hasReleasedBytes(storedFormat);
         return new JsonFormat<>(

@@ -1,7 +1,5 @@
 package io.keylane.json;
 
-import io.keylane.api.serialization.VarLongs;
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonEncoding;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -11,10 +9,12 @@ import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.json.ByteSourceJsonBootstrapper;
 import com.fasterxml.jackson.core.util.BufferRecycler;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.VarLongs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 
 /** Finds and validates the encoding of JSON. Jackson's parsers accept overlong UTF-8 and unpaired surrogates. */
@@ -53,7 +53,8 @@ final class TextEncoding {
         if (charset.equals(StandardCharsets.UTF_8) && isAscii(bytes, offset, length)) {
             return true;
         }
-        try { return charset.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)) != null;
+        try {
+            return charset.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)) != null;
         } catch (CharacterCodingException invalid) {
             return false;
         }

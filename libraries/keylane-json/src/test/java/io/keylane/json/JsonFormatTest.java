@@ -1,6 +1,5 @@
 package io.keylane.json;
 
-import java.util.Currency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import java.time.Instant;
+import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

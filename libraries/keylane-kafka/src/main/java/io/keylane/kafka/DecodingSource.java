@@ -13,7 +13,6 @@ import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.CodecException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
@@ -68,40 +67,10 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     @Override
     public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
         SourceReader<ConsumerRecord<byte[], byte[]>> reader = source.openReader(partitions, wakeUp);
-        return new SourceReader<>() {
+        return new ForwardingReader<>(reader) {
             @Override
             public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
                 return reader.pollRecords(new DecodingOutput<>(output, decoder), maxRecordCount);
-            }
-
-            @Override
-            public long getEndOffset(int partition) {
-                return reader.getEndOffset(partition);
-            }
-
-            @Override
-            public long getResponseCount(int partition) {
-                return reader.getResponseCount(partition);
-            }
-
-            @Override
-            public LongSupplier requestEndOffset(int partition) {
-                return reader.requestEndOffset(partition);
-            }
-
-            @Override
-            public boolean hasUnreadInput(int partition) {
-                return reader.hasUnreadInput(partition);
-            }
-
-            @Override
-            public int getGeneration(int partition) {
-                return reader.getGeneration(partition);
-            }
-
-            @Override
-            public void close() {
-                reader.close();
             }
         };
     }

@@ -18,7 +18,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -47,6 +49,8 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     private final ClientProperties properties;
     private final String topic;
     private final OffsetQuery.Target start;
+    private final Map<Integer, Long> startOffsets;
+    private final @Nullable Map<Integer, Long> endOffsets;
     private final @Nullable String groupId;
     private final @Nullable List<Integer> formerPartitionCounts;
     private @Nullable GroupOffsets group;
@@ -63,6 +67,8 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         properties = builder.cluster.getProperties();
         topic = builder.topic;
         start = builder.start;
+        startOffsets = builder.startOffsets;
+        endOffsets = builder.endOffsets;
         groupId = builder.groupId;
         formerPartitionCounts = builder.formerPartitionCounts;
     }
@@ -73,7 +79,28 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
-        return getClients().runRequests("read topic '%s'".formatted(topic), this::findStartOffsets);
+        List<PartitionOffset> partitions =
+                getClients().runRequests("read topic '%s'".formatted(topic), this::findStartOffsets);
+        checkPartitionsExist("startOffsets", startOffsets, partitions.size());
+        checkPartitionsExist("endOffsets", endOffsets, partitions.size());
+        if (endOffsets != null && endOffsets.size() < partitions.size()) {
+            throw new ConnectorException(
+                    "endOffsets=%s must name all %d partitions of topic '%s'; an offset of 0 omits one"
+                            .formatted(endOffsets, partitions.size(), topic));
+        }
+        return partitions.stream()
+                .map(partition -> new PartitionOffset(
+                        partition.partition(),
+                        partition.identity(),
+                        startOffsets.getOrDefault(partition.partition(), partition.offset())))
+                .toList();
+    }
+
+    private void checkPartitionsExist(String name, @Nullable Map<Integer, Long> offsets, int partitionCount) {
+        if (offsets != null && offsets.keySet().stream().anyMatch(partition -> partition >= partitionCount)) {
+            throw new ConnectorException("%s=%s names a partition beyond partitionCount=%d of topic '%s'"
+                    .formatted(name, offsets, partitionCount, topic));
+        }
     }
 
     @Override
@@ -241,6 +268,14 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public SourceReader<ConsumerRecord<byte[], byte[]>> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+        var reader = openUnboundedReader(partitions, wakeUp);
+        return endOffsets == null
+                ? reader
+                : new BoundedReader<>(reader, partitions, endOffsets, reader instanceof MergingReader, wakeUp);
+    }
+
+    private SourceReader<ConsumerRecord<byte[], byte[]>> openUnboundedReader(
+            List<PartitionOffset> partitions, Runnable wakeUp) {
         if (partitions.isEmpty()) {
             return new KafkaReader.Empty();
         }
@@ -278,6 +313,8 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         private final KafkaCluster cluster;
         private final String topic;
         private OffsetQuery.Target start = OffsetQuery.Target.LOG_START;
+        private Map<Integer, Long> startOffsets = Map.of();
+        private @Nullable Map<Integer, Long> endOffsets;
         private @Nullable String groupId;
         private @Nullable List<Integer> formerPartitionCounts;
 
@@ -307,6 +344,28 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
             // A search of committed records finds none behind an open transaction.
             start = new OffsetQuery.Target(timestamp.toEpochMilli(), IsolationLevel.READ_UNCOMMITTED);
             return this;
+        }
+
+        /** Starts the partitions in {@code offsetsByPartition} at those offsets, and the others at the start position. */
+        public Builder startAtOffsets(Map<Integer, Long> offsetsByPartition) {
+            startOffsets = copyOffsets(offsetsByPartition);
+            return this;
+        }
+
+        /** Makes the source bounded: each partition ends before its offset. {@code offsetsByPartition} must name all of them. */
+        public Builder endAtOffsets(Map<Integer, Long> offsetsByPartition) {
+            endOffsets = copyOffsets(offsetsByPartition);
+            return this;
+        }
+
+        private static Map<Integer, Long> copyOffsets(Map<Integer, Long> offsetsByPartition) {
+            offsetsByPartition.forEach((partition, offset) -> {
+                if (partition < 0 || offset < 0) {
+                    throw new IllegalArgumentException(
+                            "partition=%d and offset=%d must not be negative".formatted(partition, offset));
+                }
+            });
+            return new TreeMap<>(offsetsByPartition);
         }
 
         /** Names the consumer group that shows the job's offsets. The default is {@code keylane-} and the job's name. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -35,6 +36,41 @@ class KafkaSourceTest extends BrokerFixture {
             reader.pollUntil(() -> reader.nextOffset == 10);
             assertThat(reader.readThrough("d")).containsExactly("a", "b", "c", "d");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, ''", "2, b", "4, bc", "5, bc", "7, bcd"})
+    void readsFromStartOffsetToEndOffset(long endOffset, String expectedValues) throws Exception {
+        produceTransaction(true, "a", "b", "c");
+        produceTransaction(false, "aborted");
+        produceTransaction(true, "d", "e");
+        KafkaSource source = KafkaSource.builder(cluster, topic)
+                .startAtOffsets(Map.of(0, 1L))
+                .endAtOffsets(Map.of(0, endOffset))
+                .build();
+        try (TestReader reader = new TestReader(source, source.discoverPartitions())) {
+            reader.isBounded = true;
+            reader.pollUntil(() -> !reader.endedPartitions.isEmpty());
+            assertThat(reader.readAvailableRecords()).isEmpty();
+            assertThat(reader.records.stream()
+                            .map(record -> Character.toString(record.value()[0]))
+                            .collect(Collectors.joining()))
+                    .isEqualTo(expectedValues);
+            assertThat(reader.endedPartitions).containsExactly(0);
+            assertThat(Math.max(1, reader.nextOffset)).isEqualTo(endOffset);
+        }
+    }
+
+    @Test
+    void refusesOffsetsThatDoNotMatchPartitions() {
+        assertThatThrownBy(KafkaSource.builder(cluster, topic)
+                        .startAtOffsets(Map.of(1, 0L))
+                        .build()::discoverPartitions)
+                .hasMessageContaining("partitionCount=1");
+        assertThatThrownBy(KafkaSource.builder(cluster, topic)
+                        .endAtOffsets(Map.of())
+                        .build()::discoverPartitions)
+                .hasMessageContaining("must name all 1 partitions");
     }
 
     @Test

@@ -26,6 +26,8 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     final Map<Integer, Long> nextOffsets = new TreeMap<>();
     private final String identity;
     long nextOffset;
+    boolean isBounded;
+    final List<Integer> endedPartitions = new ArrayList<>();
 
     /** The output is full once {@code records} has this size. */
     int fullRecordCount = Integer.MAX_VALUE;
@@ -143,7 +145,10 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
 
     @Override
     public void endPartition(int partition) {
-        throw new AssertionError("A Kafka partition never ends");
+        if (!isBounded) {
+            throw new AssertionError("A Kafka partition without an end offset never ends");
+        }
+        endedPartitions.add(partition);
     }
 
     @Override

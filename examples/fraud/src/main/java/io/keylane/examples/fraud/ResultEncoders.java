@@ -1,6 +1,5 @@
 package io.keylane.examples.fraud;
 
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.examples.fraud.card.ExpiredHold;
 import io.keylane.examples.fraud.card.Score;
 import io.keylane.examples.fraud.merchant.MerchantWindow;

@@ -61,7 +61,8 @@ class FraudJobTest {
         ResultEncoders encoders = new ResultEncoders();
         for (int repetition = 0; repetition < 2; repetition++) {
             ByteWriter writer = new ByteWriter();
-            encoders.writeScore(new Score("\"é", "c", 1, Score.Status.NO_HOLD, -2, 3, 4, 5, 4_294_967_295L)).copyTo(writer);
+            encoders.writeScore(new Score("\"é", "c", 1, Score.Status.NO_HOLD, -2, 3, 4, 5, 4_294_967_295L))
+                    .copyTo(writer);
             assertThat(Serializers.STRING.fromBytes(writer.toByteArray())).isEqualTo("""
                     {"event_id":"\\"é","card_id":"c","sequence":1,"status":"NO_HOLD","balance":-2,\
                     "count_1h":3,"amount_24h":4,"score":5,"digest":4294967295}""");

@@ -8,12 +8,13 @@ import java.time.Duration;
  */
 public record RollingPolicy(long targetBytes, Duration maxDelay) {
     /** A savepoint or export of a running job waits at most 60 s for the output of its checkpoint. */
-public static final Duration MAX_DELAY = Duration.ofSeconds(45);
+    public static final Duration MAX_DELAY = Duration.ofSeconds(45);
 
-public RollingPolicy {
+    public RollingPolicy {
         if (targetBytes <= 0 || maxDelay.compareTo(Duration.ZERO) <= 0 || maxDelay.compareTo(MAX_DELAY) > 0) {
             throw new IllegalArgumentException(
-                    "targetBytes=%d and maxDelay=%s must be positive, and maxDelay at most %s".formatted(targetBytes, maxDelay, MAX_DELAY));
+                    "targetBytes=%d and maxDelay=%s must be positive, and maxDelay at most %s"
+                            .formatted(targetBytes, maxDelay, MAX_DELAY));
         }
     }
 }

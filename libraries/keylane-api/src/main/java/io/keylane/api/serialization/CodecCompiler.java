@@ -1,8 +1,5 @@
 package io.keylane.api.serialization;
 
-import java.util.UUID;
-import java.time.Instant;
-import java.math.BigDecimal;
 import static java.lang.invoke.MethodHandles.dropArguments;
 import static java.lang.invoke.MethodHandles.filterArguments;
 import static java.lang.invoke.MethodHandles.foldArguments;
@@ -17,6 +14,8 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,12 @@ final class CodecCompiler {
             Map.entry(String.class, "String"),
             Map.entry(byte[].class, "ByteArray"),
             Map.entry(int[].class, "IntArray"),
-            Map.entry(long[].class, "LongArray"), Map.entry(float[].class, "FloatArray"), Map.entry(double[].class, "DoubleArray"), Map.entry(BigDecimal.class, "Decimal"), Map.entry(Instant.class, "Instant"), Map.entry(UUID.class, "Uuid"));
+            Map.entry(long[].class, "LongArray"),
+            Map.entry(float[].class, "FloatArray"),
+            Map.entry(double[].class, "DoubleArray"),
+            Map.entry(BigDecimal.class, "Decimal"),
+            Map.entry(Instant.class, "Instant"),
+            Map.entry(UUID.class, "Uuid"));
 
     private static final Map<String, Method> ENCODING_METHODS = Arrays.stream(ValueEncoding.class.getDeclaredMethods())
             .collect(Collectors.toMap(Method::getName, method -> method));
@@ -98,14 +103,14 @@ final class CodecCompiler {
             if (parameterized.getRawType() == List.class) {
                 return compileCollection("List", arguments, path);
             } else if (parameterized.getRawType() == Set.class) {
- return compileCollection("Set", arguments, path);
-} else if (parameterized.getRawType() == Map.class) {
+                return compileCollection("Set", arguments, path);
+            } else if (parameterized.getRawType() == Map.class) {
                 return compileCollection("Map", arguments, path);
             }
         }
         throw new IllegalArgumentException(("Cannot serialize %s of type=%s: expected a primitive or its box, String,"
                         + " BigDecimal, Instant, UUID, an enum, byte[], int[], long[], float[], double[],"
- + " a non-generic record, List<E>, Set<E> or Map<K, V>")
+                        + " a non-generic record, List<E>, Set<E> or Map<K, V>")
                 .formatted(path, type.getType().getTypeName()));
     }
 

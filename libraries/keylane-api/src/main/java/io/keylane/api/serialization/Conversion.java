@@ -109,9 +109,14 @@ interface Conversion {
             case "Set" -> repeatConversion(compileUniqueType(stored, declared, path, "element"));
             case "float[]" -> repeatConversion(compilePrimitive("float"));
             case "double[]" -> repeatConversion(compilePrimitive("double"));
-            case "BigDecimal" -> (header, reader, writer) -> ValueEncoding.writeDecimal(ValueEncoding.readDecimal(header, reader), writer);
-            case "Instant" -> (header, reader, writer) -> ValueEncoding.writeInstant(ValueEncoding.readInstant(header, reader), writer);
-            case "UUID" -> (header, reader, writer) -> ValueEncoding.writeUuid(ValueEncoding.readUuid(header, reader), writer);
+            case "BigDecimal" ->
+                (header, reader, writer) ->
+                        ValueEncoding.writeDecimal(ValueEncoding.readDecimal(header, reader), writer);
+            case "Instant" ->
+                (header, reader, writer) ->
+                        ValueEncoding.writeInstant(ValueEncoding.readInstant(header, reader), writer);
+            case "UUID" ->
+                (header, reader, writer) -> ValueEncoding.writeUuid(ValueEncoding.readUuid(header, reader), writer);
             case "Map" -> compileMap(stored, declared, path);
             case "int[]", "long[]" -> repeatConversion(compilePrimitive("long"));
             case "String", "byte[]" ->

@@ -1,8 +1,5 @@
 package io.keylane.api.serialization;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 

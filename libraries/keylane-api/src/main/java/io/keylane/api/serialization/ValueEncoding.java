@@ -1,18 +1,18 @@
 package io.keylane.api.serialization;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.UUID;
-import java.time.Instant;
-import java.math.BigInteger;
-import java.math.BigDecimal;
 import io.keylane.api.function.InvalidRecordException;
 import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 
 /**
  * The byte format of record components. {@link CodecCompiler} looks these methods up by name.

@@ -1,20 +1,20 @@
 package io.keylane.api.serialization;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.UUID;
-import java.math.BigDecimal;
-import java.time.LocalTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.function.InvalidRecordException;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -175,14 +175,19 @@ class SerializersTest {
         assertThatThrownBy(() -> strict.fromBytes(bytes)).isInstanceOf(MalformedBytesException.class);
     }
 
-    private record Features(BigDecimal amount, Instant time, UUID id, float[] weights, double[] means, Set<String> tags) {}
+    private record Features(
+            BigDecimal amount, Instant time, UUID id, float[] weights, double[] means, Set<String> tags) {}
 
     private record LaterFeatures(
             long count, Set<String> tags, double[] means, float[] weights, UUID id, Instant time, BigDecimal amount) {}
 
     @Property
     void roundTripsAndConvertsLibraryTypes(
-            @ForAll BigDecimal amount, @ForAll short scale, @ForAll long number, @ForAll float[] weights, @ForAll double[] means) {
+            @ForAll BigDecimal amount,
+            @ForAll short scale,
+            @ForAll long number,
+            @ForAll float[] weights,
+            @ForAll double[] means) {
         Serializer<Features> serializer = Serializers.forRecord(Features.class);
         var features = new Features(
                 amount.scaleByPowerOfTen(scale),
@@ -195,8 +200,11 @@ class SerializersTest {
         assertThat(serializer.fromBytes(bytes)).usingRecursiveComparison().isEqualTo(features);
 
         Serializer<LaterFeatures> later = Serializers.forRecord(LaterFeatures.class);
-        assertThat(later.withFormatHistory(List.of(serializer.getFormat(), later.getFormat())).fromBytes(bytes))
-.usingRecursiveComparison().isEqualTo(new LaterFeatures(0, features.tags(), means, weights, features.id(), features.time(), features.amount()));
+        assertThat(later.withFormatHistory(List.of(serializer.getFormat(), later.getFormat()))
+                        .fromBytes(bytes))
+                .usingRecursiveComparison()
+                .isEqualTo(new LaterFeatures(
+                        0, features.tags(), means, weights, features.id(), features.time(), features.amount()));
     }
 
     @Test

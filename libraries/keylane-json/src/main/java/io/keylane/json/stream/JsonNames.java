@@ -35,7 +35,8 @@ public final class JsonNames {
                 slot = (slot + 1) & (entries.length - 1);
             }
             long secondMask = createMask(Math.max(0, name.length - Long.BYTES));
-            entries[slot] = new Entry(index, name, name.length, firstWord, Words.readWord(padded, Long.BYTES), secondMask);
+            entries[slot] =
+                    new Entry(index, name, name.length, firstWord, Words.readWord(padded, Long.BYTES), secondMask);
         }
     }
 
@@ -46,7 +47,8 @@ public final class JsonNames {
 
     /** The name of each constant has its ordinal as the index. */
     public static JsonNames forEnum(Class<? extends Enum<?>> enumClass) {
-        return new JsonNames(Arrays.stream(enumClass.getEnumConstants()).map(Enum::name).toList());
+        return new JsonNames(
+                Arrays.stream(enumClass.getEnumConstants()).map(Enum::name).toList());
     }
 
     public String getName(int index) {

@@ -145,7 +145,7 @@ public final class JsonReader {
     public @Nullable Boolean readBoolean() {
         byte first = lexer.peekByte();
         skipValue();
-        return first == 't' || first == 'f' ? Boolean.valueOf(first == 't') : null;
+        return (first == 't' || first == 'f') ? Boolean.valueOf(first == 't') : null;
     }
 
     /** Returns whether the value is null, without reading it. */

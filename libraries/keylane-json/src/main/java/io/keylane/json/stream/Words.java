@@ -32,7 +32,8 @@ final class Words {
 
     /** Returns the number of bytes before the first that is not a decimal digit. */
     static int countDigits(long word) {
-        return Long.numberOfTrailingZeros(((word + (0x7f - '9') * ONES) | (word - ZERO_DIGITS) | word) & HIGH_BITS) >>> 3;
+        return Long.numberOfTrailingZeros(((word + (0x7f - '9') * ONES) | (word - ZERO_DIGITS) | word) & HIGH_BITS)
+                >>> 3;
     }
 
     /** Returns the value of the first {@code digitCount} bytes, 0 to 8, which are decimal digits. */

@@ -25,11 +25,12 @@ class JsonStreamTest {
     private static final JsonNames MATCHER = JsonNames.forNames(NAMES.toArray(String[]::new));
     private static final JsonFactory FACTORY = new JsonFactory();
     private static final long DEFAULT_NUMBER = -77;
-    private static final List<String> VALUES = List.of(("0 -0 7 -12345678 123456789012345 1234567890123456 9223372036854775807"
-                    + " -9223372036854775808 9223372036854775808 1.5 1e5 -0.25E-3 true false null [] {} [1,[2,{}],\"x\"]"
-                    + " {\"a\":{\"n\":[]},\"b\":0} \"\" \"abcdefg\" \"a_text_of_more_than_two_words\" \"é€😀x\""
-                    + " \"\\\"\\\\\\/\\b\\f\\n\\r\\t\" \"\\ud83d\\uDE00\" \"\\ud83d\" \"\\u0041\"")
-            .split(" "));
+    private static final List<String> VALUES =
+            List.of(("0 -0 7 -12345678 123456789012345 1234567890123456 9223372036854775807"
+                            + " -9223372036854775808 9223372036854775808 1.5 1e5 -0.25E-3 true false null [] {} [1,[2,{}],\"x\"]"
+                            + " {\"a\":{\"n\":[]},\"b\":0} \"\" \"abcdefg\" \"a_text_of_more_than_two_words\" \"é€😀x\""
+                            + " \"\\\"\\\\\\/\\b\\f\\n\\r\\t\" \"\\ud83d\\uDE00\" \"\\ud83d\" \"\\u0041\"")
+                    .split(" "));
 
     private final Random random = new Random(Long.getLong("seed", 1));
     private final JsonReader reader = new JsonReader();
@@ -67,16 +68,26 @@ class JsonStreamTest {
 
     @Test
     void writesAndReadsNestedValues() {
-        writer.beginDocument().writeName(new JsonField("s")).beginArray().beginObject().endObject();
-        writer.writeBoolean(true).writeNull().writeDecimal(new BigDecimal("1.50")).writeDouble(Double.NaN);
+        writer.beginDocument()
+                .writeName(new JsonField("s"))
+                .beginArray()
+                .beginObject()
+                .endObject();
+        writer.writeBoolean(true)
+                .writeNull()
+                .writeDecimal(new BigDecimal("1.50"))
+                .writeDouble(Double.NaN);
         byte[] document = writer.writeString("é€😀").endArray().endObject().toByteArray();
         assertThat(new String(document, UTF_8)).isEqualTo("{\"s\":[{},true,null,1.50,\"NaN\",\"é€😀\"]}");
 
         reader.beginDocument(document);
-        assertThat(reader.hasNextField() && reader.readFieldName(MATCHER) == 1 && reader.beginArray()).isTrue();
-        assertThat(reader.hasNextElement() && reader.beginObject() && !reader.hasNextField()).isTrue();
+        assertThat(reader.hasNextField() && reader.readFieldName(MATCHER) == 1 && reader.beginArray())
+                .isTrue();
+        assertThat(reader.hasNextElement() && reader.beginObject() && !reader.hasNextField())
+                .isTrue();
         assertThat(reader.hasNextElement() ? reader.readBoolean() : null).isTrue();
-        assertThat(reader.hasNextElement() && reader.isNull() && !reader.beginObject()).isTrue();
+        assertThat(reader.hasNextElement() && reader.isNull() && !reader.beginObject())
+                .isTrue();
         assertThat(reader.hasNextElement() ? reader.readDecimal() : null).isEqualTo("1.50");
         assertThat(reader.hasNextElement() && reader.readDecimal() == null).isTrue();
         assertThat(reader.hasNextElement() && reader.readName(MATCHER) == 7).isTrue();
@@ -148,7 +159,8 @@ class JsonStreamTest {
                             && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
                     fields.add(isLong ? parser.getLongValue() : DEFAULT_NUMBER);
                 } else {
-                    boolean isText = token == JsonToken.VALUE_STRING && UTF_8.newEncoder().canEncode(parser.getText());
+                    boolean isText = token == JsonToken.VALUE_STRING
+                            && UTF_8.newEncoder().canEncode(parser.getText());
                     fields.add(isText ? parser.getText() : null);
                 }
                 parser.skipChildren();

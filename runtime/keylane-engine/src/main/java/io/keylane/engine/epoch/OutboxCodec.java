@@ -45,16 +45,16 @@ public final class OutboxCodec {
     }
 
     /** Uses LZ4, which takes half the time of Zstandard; see journal/codecs.md. */
-public static byte[] encodeOutbox(byte[] records) {
-return encodeSection(records, false);
-}
+    public static byte[] encodeOutbox(byte[] records) {
+        return encodeSection(records, false);
+    }
 
-private static byte[] encodeSection(byte[] records, boolean usesZstandard) {
+    private static byte[] encodeSection(byte[] records, boolean usesZstandard) {
         if (records.length == 0) {
             return records;
         }
         ByteWriter header = new ByteWriter();
-        
+
         header.writeByte(usesZstandard ? FORMAT_VERSION : LZ4_FORMAT_VERSION);
         header.writeVarLong(records.length);
         if (usesZstandard) {

@@ -1,18 +1,10 @@
 package io.keylane.engine.output;
 
-import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.api.connector.RollingPolicy;
-import io.keylane.api.connector.Destination;
-import io.keylane.protocol.Failure;
-import io.keylane.protocol.StreamPosition;
-import io.keylane.protocol.message.ControlMessage;
-import io.keylane.protocol.runtime.Environment;
-import io.keylane.stateclient.PageReader;
+import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +33,7 @@ final class DestinationPublisher {
     private int returnedCount;
     private boolean isRunning;
     private boolean isStopping;
-private boolean hasInputEnded;
+    private boolean hasInputEnded;
     private long completedEpoch;
     private long unpublishedBytes;
 
@@ -58,7 +50,9 @@ private boolean hasInputEnded;
         this.onProgress = onProgress;
         completedEpoch = startMarker.epoch() - 1;
         progress = new DeferredProgress(mainLoop, completedEpoch, stream::storeProgress, onProgress);
-        schedule = rollingPolicy == null ? null : new RollingSchedule(mainLoop, rollingPolicy, this::publishCompletedEpochs);
+        schedule = rollingPolicy == null
+                ? null
+                : new RollingSchedule(mainLoop, rollingPolicy, this::publishCompletedEpochs);
         long maxBytes = rollingPolicy == null ? settings.maxTransactionBytes() : settings.maxUnpublishedBytes();
         queue = new OutputQueue(startMarker, () -> Math.min(maxBytes, stream.getMaxPublicationBytes()));
     }
@@ -82,7 +76,10 @@ private boolean hasInputEnded;
     void addEpoch(long epoch, List<byte[]> outboxes) {
         queue.addEpoch(epoch, outboxes);
         var output = new Transaction(
-                outboxes.stream().map(outbox -> new Transaction.Slice(outbox, 0, outbox.length)).toList(), startMarker);
+                outboxes.stream()
+                        .map(outbox -> new Transaction.Slice(outbox, 0, outbox.length))
+                        .toList(),
+                startMarker);
         unpublishedBytes += output.getByteCount();
         if (schedule != null && output.getByteCount() > 0) {
             schedule.addEpoch(epoch, output);
@@ -104,10 +101,10 @@ private boolean hasInputEnded;
     }
 
     void endInput() {
-hasInputEnded = true;
-}
+        hasInputEnded = true;
+    }
 
-boolean hasRollingPolicy() {
+    boolean hasRollingPolicy() {
         return schedule != null;
     }
 
@@ -132,7 +129,9 @@ boolean hasRollingPolicy() {
                 ? completedEpoch
                 : schedule.releaseEpochs(
                         completedEpoch,
-                        isStopping || hasInputEnded || (publications.isEmpty() && unpublishedBytes >= settings.maxUnpublishedBytes() / 2));
+                        isStopping
+                                || hasInputEnded
+                                || (publications.isEmpty() && unpublishedBytes >= settings.maxUnpublishedBytes() / 2));
         while (queue.getFirstEpoch() <= throughEpoch && canStartPublication()) {
             long firstEpoch = queue.getFirstEpoch();
             Transaction transaction = Objects.requireNonNull(queue.removeTransaction(throughEpoch));
@@ -164,5 +163,4 @@ boolean hasRollingPolicy() {
         progress.endPublication(result.defersProgress(), !publications.isEmpty());
         publishCompletedEpochs();
     }
-
 }

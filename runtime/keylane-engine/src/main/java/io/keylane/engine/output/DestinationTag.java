@@ -22,8 +22,8 @@ public record DestinationTag(int index, int destinationCount) {
         }
         int index = destinations.indexOf(sink.getDestination());
         if (index < 0) {
-            throw new IllegalArgumentException(
-                    "getDestination of sink=%s must return equal destinations".formatted(sink.getClass().getName()));
+            throw new IllegalArgumentException("getDestination of sink=%s must return equal destinations"
+                    .formatted(sink.getClass().getName()));
         }
         return new Sink<>() {
             @Override

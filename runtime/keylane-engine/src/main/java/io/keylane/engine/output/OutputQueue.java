@@ -105,8 +105,7 @@ final class OutputQueue {
         EpochOutput output = epochs.getFirst();
         List<Transaction.Slice> slices = output.removeRecords(Long.MAX_VALUE, maxTransactionBytes.getAsLong());
         if (output.remainingBytes > 0) {
-            return new Transaction(
-                    slices, start.withPosition(output.epoch, output.removedRecordCount));
+            return new Transaction(slices, start.withPosition(output.epoch, output.removedRecordCount));
         }
         epochs.removeFirst();
         return new Transaction(slices, start.withPosition(output.epoch + 1, 0));

@@ -9,9 +9,7 @@ import io.keylane.stateclient.PageReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes one worker's output in one attempt, to one stream in each destination. Its steps are:
@@ -40,7 +38,7 @@ public final class Publisher {
     }
 
     /** One stream of the worker's share in one destination. */
-private record Stream(Destination destination, DestinationTag tag, StreamHandle handle) {}
+    private record Stream(Destination destination, DestinationTag tag, StreamHandle handle) {}
 
     private final Environment environment;
     private final ControlMessage.Assignment assignment;
@@ -63,8 +61,6 @@ private record Stream(Destination destination, DestinationTag tag, StreamHandle 
     private boolean isClosed;
     private long completedEpoch;
 
-    
-
     /** The epochs with records after the published epoch. */
     private final ArrayDeque<Long> outputEpochs = new ArrayDeque<>();
 
@@ -76,7 +72,8 @@ private record Stream(Destination destination, DestinationTag tag, StreamHandle 
             String jobName,
             ControlMessage.Assignment assignment,
             int workerIndex,
-            List<Destination> destinations, PageReader pageReader,
+            List<Destination> destinations,
+            PageReader pageReader,
             PublisherSettings settings,
             Listener listener) {
         this.environment = environment;
@@ -112,15 +109,15 @@ private record Stream(Destination destination, DestinationTag tag, StreamHandle 
     /** Adds the outboxes of the next epoch in task order, before the worker acknowledges that epoch. */
     public void addEpoch(long epoch, List<byte[]> outboxes) {
         publishers.forEach(publisher -> publisher.addEpoch(epoch, outboxes));
-if (outboxes.stream().anyMatch(outbox -> outbox.length > 0)) {
+        if (outboxes.stream().anyMatch(outbox -> outbox.length > 0)) {
             outputEpochs.addLast(epoch);
         }
     }
 
     public void completeCheckpoint(long epoch) {
         completedEpoch = Math.max(completedEpoch, epoch);
-publishers.forEach(publisher -> publisher.completeCheckpoint(epoch));
-reportProgressWithoutSinks();
+        publishers.forEach(publisher -> publisher.completeCheckpoint(epoch));
+        reportProgressWithoutSinks();
     }
 
     public boolean isTakeoverComplete() {
@@ -129,7 +126,11 @@ reportProgressWithoutSinks();
 
     /** Returns the epoch through which this attempt's output is visible, initially the parent's. Output that a rolling policy delays counts only if there is no other. */
     public long getVisibleEpoch() {
-        return publishers.stream().filter(publisher -> !publisher.hasRollingPolicy()).mapToLong(DestinationPublisher::getVisibleEpoch).min().orElseGet(this::getPublishedEpoch);
+        return publishers.stream()
+                .filter(publisher -> !publisher.hasRollingPolicy())
+                .mapToLong(DestinationPublisher::getVisibleEpoch)
+                .min()
+                .orElseGet(this::getPublishedEpoch);
     }
 
     /** Returns the epoch through which the output is visible and its progress is stored, so that no takeover needs its outboxes. */
@@ -155,11 +156,11 @@ reportProgressWithoutSinks();
     }
 
     /** Declares that no rolling policy needs to wait for further output. */
-public void endInput() {
-publishers.forEach(DestinationPublisher::endInput);
-}
+    public void endInput() {
+        publishers.forEach(DestinationPublisher::endInput);
+    }
 
-/** The destinations share the outboxes in memory, so the slowest one determines their size. */
+    /** The destinations share the outboxes in memory, so the slowest one determines their size. */
     public long getUnpublishedBytes() {
         long byteCount = 0;
         for (DestinationPublisher publisher : publishers) {
@@ -182,17 +183,25 @@ publishers.forEach(DestinationPublisher::endInput);
     /** Returns this worker's share of the streams; the first is its own. */
     private List<Integer> listStreamIndexes() {
         int workerCount = assignment.workers().size();
-        return IntStream.iterate(workerIndex, index -> index < getStreamCount(assignment), index -> index + workerCount).boxed().toList();
+        return IntStream.iterate(workerIndex, index -> index < getStreamCount(assignment), index -> index + workerCount)
+                .boxed()
+                .toList();
     }
 
     private void addDestination(Destination destination, DestinationTag tag) {
-        var startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0, getStreamCount(assignment), tag);
+        var startMarker =
+                new StreamProgress(assignment.attempt(), completedEpoch + 1, 0, getStreamCount(assignment), tag);
         for (int streamIndex : listStreamIndexes()) {
             StreamHandle handle = new StreamHandle(environment, streamIndex, this::reportFailure);
             streams.add(new Stream(destination, tag, handle));
             if (streamIndex == workerIndex) {
                 publishers.add(new DestinationPublisher(
-                        environment.getMainLoop(), handle, startMarker, destination.getRollingPolicy(), settings, listener::handlePublisherProgress));
+                        environment.getMainLoop(),
+                        handle,
+                        startMarker,
+                        destination.getRollingPolicy(),
+                        settings,
+                        listener::handlePublisherProgress));
             }
         }
     }
@@ -204,7 +213,10 @@ publishers.forEach(DestinationPublisher::endInput);
                 .formatted(streamIndex, assignment.parent());
         new StreamTakeover(
                         assignment,
-                        streamIndex, DestinationTag.SINGLE, pageReader, settings::maxTransactionBytes,
+                        streamIndex,
+                        DestinationTag.SINGLE,
+                        pageReader,
+                        settings::maxTransactionBytes,
                         (transaction, onCommitted) -> reportConflict(message),
                         this::handleStreamFinished)
                 .resumeFromPublishedEpoch();

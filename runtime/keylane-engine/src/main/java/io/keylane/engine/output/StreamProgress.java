@@ -46,7 +46,8 @@ public record StreamProgress(int attempt, long epoch, long recordIndex, int stre
         int version = bytes.length == 0 ? 0 : bytes[0];
         int checkedBytes = VERSION_1_CHECKED_BYTES + (version == 1 ? 0 : version == VERSION ? 3 : 1) * Integer.BYTES;
         if (bytes.length != checkedBytes + Integer.BYTES
-                || version < 1 || version > VERSION
+                || version < 1
+                || version > VERSION
                 || new ByteReader(bytes, checkedBytes, Integer.BYTES).readInt()
                         != computeChecksum(bytes, checkedBytes)) {
             throw new ConnectorException("An output progress record of length=%d is corrupt or not of version=1 to %d"
@@ -54,8 +55,11 @@ public record StreamProgress(int attempt, long epoch, long recordIndex, int stre
         }
         ByteReader reader = new ByteReader(bytes, 1, checkedBytes - 1);
         return new StreamProgress(
-                reader.readInt(), reader.readLong(), reader.readLong(), version == 1 ? 0 : reader.readInt(),
- version == VERSION ? new DestinationTag(reader.readInt(), reader.readInt()) : DestinationTag.SINGLE);
+                reader.readInt(),
+                reader.readLong(),
+                reader.readLong(),
+                version == 1 ? 0 : reader.readInt(),
+                version == VERSION ? new DestinationTag(reader.readInt(), reader.readInt()) : DestinationTag.SINGLE);
     }
 
     /** Returns the record index with which a marker names the restored job. */
@@ -71,15 +75,15 @@ public record StreamProgress(int attempt, long epoch, long recordIndex, int stre
     public byte[] encodeProgress() {
         ByteWriter writer = new ByteWriter();
         boolean isTagged = !tag.equals(DestinationTag.SINGLE);
-writer.writeByte(isTagged ? VERSION : UNTAGGED_VERSION);
+        writer.writeByte(isTagged ? VERSION : UNTAGGED_VERSION);
         writer.writeInt(attempt);
         writer.writeLong(epoch);
         writer.writeLong(recordIndex);
         writer.writeInt(streamCount);
-if (isTagged) {
-writer.writeInt(tag.index());
-writer.writeInt(tag.destinationCount());
-}
+        if (isTagged) {
+            writer.writeInt(tag.index());
+            writer.writeInt(tag.destinationCount());
+        }
         writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()));
         return writer.toByteArray();
     }

@@ -30,8 +30,8 @@ final class StreamTakeover {
     private final CheckpointId parent;
     private final int streamIndex;
 
-/** The destination's tag in the new attempt. */
-private final DestinationTag tag;
+    /** The destination's tag in the new attempt. */
+    private final DestinationTag tag;
 
     private final PageReader pageReader;
     private final LongSupplier maxTransactionBytes;
@@ -44,14 +44,16 @@ private final DestinationTag tag;
     /** {@code publisher} commits a transaction and then runs the callback. */
     StreamTakeover(
             ControlMessage.Assignment assignment,
-            int streamIndex, DestinationTag tag, PageReader pageReader,
+            int streamIndex,
+            DestinationTag tag,
+            PageReader pageReader,
             LongSupplier maxTransactionBytes,
             BiConsumer<Transaction, Runnable> publisher,
             Runnable onFinished) {
         this.assignment = assignment;
         this.parent = assignment.getStreamParent(streamIndex);
         this.streamIndex = streamIndex;
-this.tag = tag;
+        this.tag = tag;
         this.pageReader = pageReader;
         this.maxTransactionBytes = maxTransactionBytes;
         this.publisher = publisher;
@@ -64,7 +66,9 @@ this.tag = tag;
     /** Returns why publishing after {@code storedProgress} is unsafe, or null. */
     @Nullable
     String findStoredConflict(Optional<StreamProgress> storedProgress) {
-        return storedProgress.filter(this::isMarkerOfDiscardedRestore).isPresent() ? null : findConflict(storedProgress.orElse(null));
+        return storedProgress.filter(this::isMarkerOfDiscardedRestore).isPresent()
+                ? null
+                : findConflict(storedProgress.orElse(null));
     }
 
     /** Continues after the stream's stored progress, or calls {@code onConflict} with why publishing is unsafe. */
@@ -83,8 +87,8 @@ this.tag = tag;
         } else if (progress.epoch() > assignment.takeover().publishedEpoch()) {
             publishFrom(progress);
         } else {
-publishFrom(progress.withPosition(assignment.takeover().publishedEpoch() + 1, 0));
-}
+            publishFrom(progress.withPosition(assignment.takeover().publishedEpoch() + 1, 0));
+        }
     }
 
     /** Continues after the epoch through which the coordinators know that all output is visible. */
@@ -166,10 +170,12 @@ publishFrom(progress.withPosition(assignment.takeover().publishedEpoch() + 1, 0)
         if (shards.length > 0 && (progress == null || progress.attempt() < parent.attempt())) {
             return ("Output stream %d has no progress record of attempt=%d, which completed checkpoint %s. The record"
                             + " was deleted or the job has another destination, so output could be lost or repeated."
- + " To add a destination, restore a savepoint of the stopped job with --replace.")
+                            + " To add a destination, restore a savepoint of the stopped job with --replace.")
                     .formatted(streamIndex, parent.attempt(), parent);
         }
-        if (progress != null && progress.tag().destinationCount() > tag.destinationCount() && mayHaveUnpublishedOutput()) {
+        if (progress != null
+                && progress.tag().destinationCount() > tag.destinationCount()
+                && mayHaveUnpublishedOutput()) {
             return ("The job has %d of its former %d destinations, but output stream %d may have unpublished output up to checkpoint %s."
                             + " Run the job with all of them and stop it before removing one.")
                     .formatted(tag.destinationCount(), progress.tag().destinationCount(), streamIndex, parent);

@@ -1,6 +1,5 @@
 package io.keylane.engine.task;
 
-import io.keylane.engine.output.DestinationTag;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.function.FlatMapFunction;
@@ -13,6 +12,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.output.DestinationTag;
 import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
 import io.keylane.engine.timer.OperatorWatermarks;

@@ -1,7 +1,7 @@
 package io.keylane.engine.worker;
 
-import io.keylane.api.function.Timer;
 import io.keylane.api.connector.ReaderAlignment;
+import io.keylane.api.function.Timer;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.output.Publisher;
 import io.keylane.engine.task.TaskCheckpoint;
@@ -206,9 +206,9 @@ final class Attempt {
         long epoch = checkpoints.get(0).epoch();
         components.phases.recordStep(PhaseRecorder.Step.DURABLE, epoch);
         if (checkpoints.stream().allMatch(checkpoint -> checkpoint.watermark() == Timer.END_OF_INPUT_MILLIS)) {
-components.publisher.endInput();
-}
-components.publisher.addEpoch(
+            components.publisher.endInput();
+        }
+        components.publisher.addEpoch(
                 epoch, checkpoints.stream().map(TaskCheckpoint::outbox).toList());
         updatePause();
         onReportChanged.run();

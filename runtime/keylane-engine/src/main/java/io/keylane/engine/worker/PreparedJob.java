@@ -1,10 +1,8 @@
 package io.keylane.engine.worker;
 
-import io.keylane.api.connector.ConnectorException;
-import java.util.HashMap;
-import java.util.stream.Collectors;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionBoundary;
@@ -16,11 +14,13 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * A job that is ready to run on one worker.
@@ -89,9 +89,9 @@ public record PreparedJob(
     /** Returns what the job's connectors cannot reach, or an empty string. It does not block. */
     String describeOutage() {
         String outage = "";
-for (Destination destination : discoveryGraph.getDestinations()) {
-outage = outage.isEmpty() ? destination.describeOutage() : outage;
-}
+        for (Destination destination : discoveryGraph.getDestinations()) {
+            outage = outage.isEmpty() ? destination.describeOutage() : outage;
+        }
         for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
             outage = outage.isEmpty() ? read.source().describeOutage() : outage;
         }
@@ -134,7 +134,10 @@ outage = outage.isEmpty() ? destination.describeOutage() : outage;
     }
 
     String getDestinationId() {
-        return discoveryGraph.getDestinations().stream().map(Destination::getSystemId).filter(id -> !id.isEmpty()).collect(Collectors.joining(","));
+        return discoveryGraph.getDestinations().stream()
+                .map(Destination::getSystemId)
+                .filter(id -> !id.isEmpty())
+                .collect(Collectors.joining(","));
     }
 
     boolean hasSink() {

@@ -1,8 +1,8 @@
 package io.keylane.engine.output;
 
-import io.keylane.api.connector.RollingPolicy;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.RollingPolicy;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.connector.TargetClaim;
@@ -26,7 +26,10 @@ public final class FakeDestination implements Destination {
     public boolean hasUntrackedOutput;
     final List<TargetClaim> claims = new ArrayList<>();
     int claimCount;
-@Nullable RollingPolicy rollingPolicy;
+
+    @Nullable
+    RollingPolicy rollingPolicy;
+
     boolean defersProgress;
 
     /** Whether a publication stays pending while another is announced. */
@@ -48,11 +51,11 @@ public final class FakeDestination implements Destination {
     }
 
     @Override
-public @Nullable RollingPolicy getRollingPolicy() {
-return rollingPolicy;
-}
+    public @Nullable RollingPolicy getRollingPolicy() {
+        return rollingPolicy;
+    }
 
-/** Gives the next job instance streams of its own, as a real destination does. The records stay. */
+    /** Gives the next job instance streams of its own, as a real destination does. The records stay. */
     public void clearProgress() {
         progressByStream.clear();
     }

@@ -1,9 +1,9 @@
 package io.keylane.engine.output;
 
-import io.keylane.api.connector.RollingPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.RollingPolicy;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.api.serialization.ByteWriter;
@@ -459,7 +459,8 @@ class PublisherTest {
         commitTaggedEpoch(publisher, 1, "\0score", "\1a");
         assertThat(destination.getRecords(0)).containsExactly("score");
         assertThat(archive.getRecords(0)).isEmpty();
-        assertThat(List.of(publisher.getVisibleEpoch(), publisher.getPublishedEpoch())).containsExactly(1L, 0L);
+        assertThat(List.of(publisher.getVisibleEpoch(), publisher.getPublishedEpoch()))
+                .containsExactly(1L, 0L);
 
         commitTaggedEpoch(publisher, 2, "\1nine-byte");
         assertThat(archive.getRecords(0)).containsExactly("a", "nine-byte");
@@ -501,14 +502,17 @@ class PublisherTest {
         startSingleWorker(2, new CheckpointId(1, 1));
         assertSingleFailure(true, "1 of its former 2 destinations");
 
-        assertThat(startWithDestinations(3, new CheckpointId(1, 1), 1, destination).isTakeoverComplete()).isTrue();
+        assertThat(startWithDestinations(3, new CheckpointId(1, 1), 1, destination)
+                        .isTakeoverComplete())
+                .isTrue();
     }
 
     @Test
     void refusesAddedDestinationWithoutChangingTheFormerOne() {
         addEpoch(startFirstAttempt().get(0), 0, 1, 1, 0);
         startWithDestinations(2, new CheckpointId(1, 1), 0, destination, createArchive());
-        assertThat(failures).hasSize(STREAM_COUNT).allMatch(failure -> failure.message().contains("To add a destination"));
+        assertThat(failures).hasSize(STREAM_COUNT).allMatch(failure -> failure.message()
+                .contains("To add a destination"));
 
         startSingleWorker(3, new CheckpointId(1, 1));
         assertThat(destination.getRecords(0)).containsExactly("1/0/0");
@@ -521,7 +525,8 @@ class PublisherTest {
     }
 
     /** Starts all workers, and returns the first. */
-    private Publisher startWithDestinations(int attempt, CheckpointId parent, long publishedEpoch, Destination... destinations) {
+    private Publisher startWithDestinations(
+            int attempt, CheckpointId parent, long publishedEpoch, Destination... destinations) {
         ControlMessage.Assignment assignment = createAssignment(attempt, parent, STREAM_COUNT, publishedEpoch);
         List<Publisher> publishers = IntStream.range(0, STREAM_COUNT)
                 .mapToObj(workerIndex -> createPublisherForAll(assignment, workerIndex, List.of(destinations)))
@@ -536,8 +541,8 @@ class PublisherTest {
         byte[] outbox = encodeOutbox(List.of(records));
         storageNodes.forEach(storage -> storage.getOutboxes(0).put(epoch, OutboxCodec.encodeOutbox(outbox)));
         publisher.addEpoch(epoch, List.of(outbox));
-publisher.completeCheckpoint(epoch);
-cluster.runFor(Duration.ofSeconds(5));
+        publisher.completeCheckpoint(epoch);
+        cluster.runFor(Duration.ofSeconds(5));
     }
 
     private void assertSingleFailure(boolean isFatal, String expectedText) {
@@ -597,10 +602,12 @@ cluster.runFor(Duration.ofSeconds(5));
 
     private Publisher createPublisher(
             ControlMessage.Assignment assignment, int workerIndex, @Nullable Destination jobDestination) {
-        return createPublisherForAll(assignment, workerIndex, jobDestination == null ? List.of() : List.of(jobDestination));
+        return createPublisherForAll(
+                assignment, workerIndex, jobDestination == null ? List.of() : List.of(jobDestination));
     }
 
-    private Publisher createPublisherForAll(ControlMessage.Assignment assignment, int workerIndex, List<Destination> destinations) {
+    private Publisher createPublisherForAll(
+            ControlMessage.Assignment assignment, int workerIndex, List<Destination> destinations) {
         SimulatedNode node = cluster.startNode("process-" + processCount++);
         var client = new StorageMessage.Client(1, assignment.attempt(), -1);
         var pageReader = new PageReader(

@@ -2,7 +2,6 @@ package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
-import io.keylane.api.connector.Destination;
 import io.keylane.engine.output.ClaimPolicy;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.launcher.local.ClusterSpec;
@@ -24,7 +23,10 @@ final class RepeatedOutput {
         try {
             PreparedJob.openSinks(graph);
             var policy = new ClaimPolicy(jobName, List.of(), List.of());
-List<String> instanceIds = graph.getDestinations().stream().flatMap(destination -> policy.listConflictingIds(destination.listClaims(jobName)).stream()).distinct().toList();
+            List<String> instanceIds = graph.getDestinations().stream()
+                    .flatMap(destination -> policy.listConflictingIds(destination.listClaims(jobName)).stream())
+                    .distinct()
+                    .toList();
             return spec.withSetting(WorkerConfiguration.REPEAT_OUTPUT_OF.name(), String.join(",", instanceIds));
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);

@@ -1,7 +1,6 @@
 package io.keylane.transfer.load;
 
 import io.keylane.api.JobGraph;
-import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.output.ClaimPolicy;
@@ -41,11 +40,11 @@ public record ClaimGuard(
         if (isFinal) {
             // The final check of progressGuard blocks the predecessor, so a refusal must precede it.
             graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
-progressGuard.checkOutput(instanceId, true);
+            progressGuard.checkOutput(instanceId, true);
             graph.getDestinations().forEach(destination -> destination.claimTargets(jobName, instanceId, checkClaims));
         } else {
             progressGuard.checkOutput(instanceId, false);
-graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
+            graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
         }
     }
 }

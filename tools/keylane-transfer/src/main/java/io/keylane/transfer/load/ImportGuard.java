@@ -45,8 +45,9 @@ public record ImportGuard(
             String exportedId = header.jobInstanceId();
             OutputGuard progressGuard = OutputGuard.forDestinations(graph, destination -> {
                 OutputSuccession source = checkpoint == null || exportedId == null
-                    ? null
-                    : new OutputSuccession(destination, exportedId, checkpoint, 0).withDiscardedIds(job.discardedInstanceIds());
+                        ? null
+                        : new OutputSuccession(destination, exportedId, checkpoint, 0)
+                                .withDiscardedIds(job.discardedInstanceIds());
                 return (id, isFinalCheck) -> checkProgress(destination, job, source, id, isFinalCheck);
             });
             new ClaimGuard(

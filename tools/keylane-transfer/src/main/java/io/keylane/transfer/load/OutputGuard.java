@@ -26,7 +26,8 @@ public interface OutputGuard {
 
     /** Combines one guard per destination. A final check can block the predecessor, so no destination may refuse before the first. */
     static OutputGuard forDestinations(JobGraph graph, Function<Destination, OutputGuard> guardFactory) {
-        List<OutputGuard> guards = graph.getDestinations().stream().map(guardFactory).toList();
+        List<OutputGuard> guards =
+                graph.getDestinations().stream().map(guardFactory).toList();
         return (instanceId, isFinal) -> {
             if (isFinal && guards.size() > 1) {
                 guards.forEach(guard -> guard.checkOutput(instanceId, false));
@@ -40,7 +41,7 @@ public interface OutputGuard {
         return (instanceId, isFinal) -> {
             checkOutput(instanceId, isFinal);
             if (isFinal) {
-graph.getDestinations().forEach(destination -> destination.acceptExistingOutput(instanceId));
+                graph.getDestinations().forEach(destination -> destination.acceptExistingOutput(instanceId));
             }
         };
     }
@@ -110,10 +111,12 @@ graph.getDestinations().forEach(destination -> destination.acceptExistingOutput(
         return forDestinations(graph, destination -> (instanceId, isFinal) -> {
             rewindGuard.checkOutput(instanceId, isFinal);
             OutputResponse job = jobSupplier.get();
-            OutputSuccession current = successionFactory.apply(destination).withDiscardedIds(job.discardedInstanceIds())
+            OutputSuccession current = successionFactory
+                    .apply(destination)
+                    .withDiscardedIds(job.discardedInstanceIds())
                     .withJobOutput(job.isLogLost() ? "" : job.instanceId(), job.lastOutputEpoch(), job.checkpoint());
             requireExactContinuation(current, instanceId, isFinal);
-});
+        });
     }
 
     /** Refuses unless the predecessor's output ends where that of {@code instanceId} begins. */

@@ -1,7 +1,5 @@
 package io.keylane.transfer.state;
 
-import java.util.UUID;
-import java.time.Instant;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -14,9 +12,11 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.ser.std.StdSerializer;
 import com.fasterxml.jackson.databind.type.MapType;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,11 @@ final class MapJson {
             return constant.name();
         } else if (key instanceof byte[] bytes) {
             return Base64.getEncoder().encodeToString(bytes);
-        } else if (key instanceof String || key instanceof Character || key instanceof Number || key instanceof Instant || key instanceof UUID) {
+        } else if (key instanceof String
+                || key instanceof Character
+                || key instanceof Number
+                || key instanceof Instant
+                || key instanceof UUID) {
             return key.toString();
         }
         return RecordJson.MAPPER.writeValueAsString(key);
@@ -47,7 +51,9 @@ final class MapJson {
         }
         boolean isText = keyClass.isEnum()
                 || keyClass == Character.class
-                || keyClass == byte[].class || keyClass == Instant.class || keyClass == UUID.class
+                || keyClass == byte[].class
+                || keyClass == Instant.class
+                || keyClass == UUID.class
                 || keyClass == Float.class
                 || keyClass == Double.class;
         Object key = isText

@@ -1,8 +1,5 @@
 package io.keylane.transfer.state;
 
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
-import java.time.format.DateTimeParseException;
-import java.time.Instant;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -23,11 +20,14 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleDeserializers;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.type.MapType;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,7 @@ final class RecordJson {
         SimpleModule module = new SimpleModule(RecordJson.class.getName());
         module.addSerializer(Record.class, new RecordWriter());
         module.addSerializer(Instant.class, ToStringSerializer.instance);
-module.addSerializer(new MapJson.MapWriter());
+        module.addSerializer(new MapJson.MapWriter());
         module.setDeserializers(new Parsers());
         return module;
     }
@@ -173,9 +173,9 @@ module.addSerializer(new MapJson.MapWriter());
         public @Nullable JsonDeserializer<?> findBeanDeserializer(
                 JavaType type, DeserializationConfig config, BeanDescription description) {
             if (type.hasRawClass(Instant.class)) {
-return new InstantParser();
-}
-return type.isRecordType() ? new RecordParser(type, config) : null;
+                return new InstantParser();
+            }
+            return type.isRecordType() ? new RecordParser(type, config) : null;
         }
 
         @Override

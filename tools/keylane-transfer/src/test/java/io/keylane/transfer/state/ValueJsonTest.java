@@ -1,9 +1,5 @@
 package io.keylane.transfer.state;
 
-import java.math.BigDecimal;
-import java.time.Instant;
-import java.util.UUID;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,10 +15,14 @@ import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** What a serializer has stored has the same bytes after its JSON is read back. */
@@ -188,7 +188,12 @@ class ValueJsonTest {
 
     @Test
     void importsExportedLibraryTypes() throws IOException {
-        record Features(Map<Instant, BigDecimal> amounts, Map<UUID, Instant> times, Set<UUID> ids, float[] weights, double[] means) {}
+        record Features(
+                Map<Instant, BigDecimal> amounts,
+                Map<UUID, Instant> times,
+                Set<UUID> ids,
+                float[] weights,
+                double[] means) {}
         Serializer<Features> serializer = Serializers.forRecord(Features.class);
         var value = new Features(
                 Map.of(Instant.ofEpochSecond(1, 2), new BigDecimal("1.50"), Instant.MAX, new BigDecimal("1E+3")),

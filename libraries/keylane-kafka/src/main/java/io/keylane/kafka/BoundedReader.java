@@ -1,0 +1,111 @@
+package io.keylane.kafka;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Ends each partition before its end offset, and discards the later records. */
+final class BoundedReader<T> extends ForwardingReader<T> {
+    private final SourceReader<T> reader;
+    private final boolean endsTogether;
+    private final Runnable wakeUp;
+
+    /** The end offsets of the partitions that have not reached them. */
+    private final Map<Integer, Long> remainingEnds = new HashMap<>();
+
+    private final List<Integer> unreportedPartitions = new ArrayList<>();
+    private int emittedCount;
+
+    /** {@code endsTogether} keeps all partitions open until the last has ended, since a merge cannot resume with only some. */
+    BoundedReader(
+            SourceReader<T> reader,
+            List<PartitionOffset> starts,
+            Map<Integer, Long> endOffsets,
+            boolean endsTogether,
+            Runnable wakeUp) {
+        super(reader);
+        this.reader = reader;
+        this.endsTogether = endsTogether;
+        this.wakeUp = wakeUp;
+        for (PartitionOffset start : starts) {
+            remainingEnds.put(start.partition(), endOffsets.getOrDefault(start.partition(), 0L));
+            checkEnd(start.partition(), start.offset());
+        }
+    }
+
+    @Override
+    public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
+
+        emittedCount = 0;
+        if (!remainingEnds.isEmpty()
+                && reader.pollRecords(new BoundedOutput(output), maxRecordCount) > 0
+                && emittedCount == 0) {
+            // All records were discarded, and the reader sends no wake-up for those that follow them.
+            wakeUp.run();
+        }
+        if (!endsTogether || remainingEnds.isEmpty()) {
+            unreportedPartitions.forEach(output::endPartition);
+            unreportedPartitions.clear();
+        }
+        return emittedCount;
+    }
+
+    private void checkEnd(int partition, long nextOffset) {
+        if (nextOffset >= remainingEnds.getOrDefault(partition, Long.MAX_VALUE)) {
+            remainingEnds.remove(partition);
+            unreportedPartitions.add(partition);
+        }
+    }
+
+    private final class BoundedOutput implements SourceOutput<T> {
+        private final SourceOutput<T> output;
+
+        BoundedOutput(SourceOutput<T> output) {
+            this.output = output;
+        }
+
+        @Override
+        public void emitRecord(int partition, long offset, T record) {
+            if (offset < remainingEnds.getOrDefault(partition, 0L)) {
+                output.emitRecord(partition, offset, record);
+                emittedCount++;
+                checkEnd(partition, offset + 1);
+            } else {
+                advanceOffset(partition, offset);
+            }
+        }
+
+        @Override
+        public void advanceOffset(int partition, long nextOffset) {
+            Long endOffset = remainingEnds.get(partition);
+            if (endOffset != null) {
+                output.advanceOffset(partition, Math.min(nextOffset, endOffset));
+                checkEnd(partition, nextOffset);
+            }
+        }
+
+        @Override
+        public boolean isFull() {
+            return output.isFull();
+        }
+
+        @Override
+        public void advanceWatermark(int partition, long watermarkMillis) {
+            output.advanceWatermark(partition, watermarkMillis);
+        }
+
+        @Override
+        public void reportPartitionCount(int count) {
+            output.reportPartitionCount(count);
+        }
+
+        @Override
+        public void endPartition(int partition) {
+            output.endPartition(partition);
+        }
+    }
+}
