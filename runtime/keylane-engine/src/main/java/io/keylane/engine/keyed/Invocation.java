@@ -74,8 +74,7 @@ public final class Invocation {
     @Nullable
     KeyQueue queue;
 
-    @Nullable
-    Invocation nextRecord;
+    
 
     /** Set with {@code queue}. */
     @Nullable
@@ -195,7 +194,7 @@ public final class Invocation {
         return key.bytes.length
                 + (input instanceof Timer ? 1 : 0)
                 + (lastRead == null ? 0 : lastRead.hash)
-                + (deferredWork == null ? 0 : byteCount);
+                + byteCount + (outcomes == null ? 0 : 1) + (isBlocked ? 1 : 0);
     }
 
     /** Returns whether the latest callback read by key. Running ahead cannot shorten any other wait. */

@@ -1,5 +1,7 @@
 package io.keylane.engine.keyed;
 
+import java.util.function.Predicate;
+import java.util.ArrayDeque;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.protocol.format.StorageKeys;
@@ -54,8 +56,11 @@ final class KeyQueue {
     private @Nullable Invocation owner;
 
     private @Nullable Invocation firstRecord;
-    private @Nullable Invocation lastRecord;
-    private @Nullable TreeMap<byte[], Invocation> dueTimers;
+    private @Nullable Invocation firstTimer;
+
+ // Most keys never have a second record or timer. Unlike those of a linked list, the loads of an array's records overlap.
+ private @Nullable ArrayDeque<Invocation> laterRecords;
+ private @Nullable TreeMap<byte[], Invocation> laterTimers;
 
     KeyQueue(OperatorKey key) {
         this.key = key;
@@ -85,7 +90,7 @@ final class KeyQueue {
         if (domain == TimeDomain.PROCESSING_TIME) {
             return processingTimerCount;
         }
-        return dueTimers == null ? 0 : dueTimers.size();
+        return (firstTimer == null ? 0 : 1) + (laterTimers == null ? 0 : laterTimers.size());
     }
 
     /** Adds the invocations that will probably run next to {@code batch}, until it has {@code maxSize} elements. */
@@ -94,33 +99,28 @@ final class KeyQueue {
         if (next != null && next != firstRecord) {
             batch.add(next);
         }
-        for (next = firstRecord;
-                next != null && next.outstandingReadCount == 0 && batch.size() < maxSize;
-                next = next.nextRecord) {
-            batch.add(next);
-        }
-    }
-
-    void addRecord(Invocation record) {
+        visitBlockedRecords(record -> batch.size() < maxSize && record.outstandingReadCount == 0 && batch.add(record));
+ }
+void addRecord(Invocation record) {
         addedCount++;
         if (record.isProcessingTimer) {
             processingTimerCount++;
         } else {
             flowMask |= 1L << record.flowIndex;
         }
-        if (lastRecord == null) {
-            firstRecord = record;
-        } else {
-            lastRecord.nextRecord = record;
-        }
-        lastRecord = record;
+        if (firstRecord == null) {
+ firstRecord = record;
+ return;
+ }
+ if (laterRecords == null) {
+ laterRecords = new ArrayDeque<>();
+ }
+ laterRecords.addLast(record);
     }
 
     /** Returns whether there are blocked records, and the first and the last belong to the same epoch. */
     boolean hasSingleEpoch() {
-        return firstRecord != null
-                && lastRecord != null
-                && firstRecord.epoch.getNumber() == lastRecord.epoch.getNumber();
+        return firstRecord != null && (laterRecords == null || firstRecord.epoch == laterRecords.getLast().epoch);
     }
 
     boolean hasFlow(int flowIndex) {
@@ -142,31 +142,56 @@ final class KeyQueue {
     }
 
     void forEachBlockedRecord(Consumer<Invocation> action) {
-        for (Invocation record = firstRecord; record != null; record = record.nextRecord) {
-            action.accept(record);
-        }
-    }
+ visitBlockedRecords(record -> {
+ action.accept(record);
+ return true;
+ });
+ }
+
+ /** Visits the records in order until {@code visitor} returns false, and returns the last one that it has accepted. */
+ private @Nullable Invocation visitBlockedRecords(Predicate<Invocation> visitor) {
+ Invocation accepted = firstRecord != null && visitor.test(firstRecord) ? firstRecord : null;
+ if (accepted != null && laterRecords != null) {
+ for (Invocation record : laterRecords) {
+ if (!visitor.test(record)) {
+ break;
+ }
+ accepted = record;
+ }
+ }
+ return accepted;
+ }
 
     void addTimer(byte[] timerKey, Invocation timer) {
-        if (dueTimers == null) {
-            dueTimers = new TreeMap<>(Arrays::compareUnsigned);
-        }
-        dueTimers.put(timerKey, timer);
+        if (firstTimer == null) {
+ firstTimer = timer;
+ } else {
+ if (laterTimers == null) {
+ laterTimers = new TreeMap<>(Arrays::compareUnsigned);
+ }
+ int order = Arrays.compareUnsigned(timerKey, firstTimer.timerKey);
+ Invocation laterTimer = order < 0 ? firstTimer : timer;
+ if (order != 0) {
+ laterTimers.put(laterTimer.timerKey, laterTimer);
+ }
+ firstTimer = order <= 0 ? timer : firstTimer;
+ }
         firstTimerMillis = Math.min(firstTimerMillis, StorageKeys.getTimerTime(timerKey));
         addedCount++;
     }
 
     /** Returns the latest of {@code minEpoch} and the epochs of the waiting invocations that precede {@code timerKey}. */
-    Epoch findEpochForTimer(byte[] timerKey, Epoch minEpoch) {
-        Map.Entry<byte[], Invocation> timer = dueTimers == null ? null : dueTimers.lowerEntry(timerKey);
-        Epoch epoch = timer == null ? minEpoch : selectLaterEpoch(minEpoch, timer.getValue().epoch);
-        for (Invocation record = firstRecord;
-                record != null && !record.followsTimer(timerKey);
-                record = record.nextRecord) {
-            epoch = selectLaterEpoch(epoch, record.epoch);
-        }
-        return epoch;
-    }
+ Epoch findEpochForTimer(byte[] timerKey, Epoch minEpoch) {
+ Map.Entry<byte[], Invocation> laterTimer = laterTimers == null ? null : laterTimers.lowerEntry(timerKey);
+ Epoch epoch = minEpoch;
+ if (laterTimer != null) {
+ epoch = selectLaterEpoch(epoch, laterTimer.getValue().epoch);
+ } else if (firstTimer != null && Arrays.compareUnsigned(firstTimer.timerKey, timerKey) < 0) {
+ epoch = selectLaterEpoch(epoch, firstTimer.epoch);
+ }
+ Invocation lastRecord = visitBlockedRecords(record -> !record.followsTimer(timerKey));
+ return lastRecord == null ? epoch : selectLaterEpoch(epoch, lastRecord.epoch);
+ }
 
     private static Epoch selectLaterEpoch(Epoch first, Epoch second) {
         return first.getNumber() >= second.getNumber() ? first : second;
@@ -175,7 +200,10 @@ final class KeyQueue {
     /** Returns a due timer that has not started. */
     @Nullable
     Invocation findTimer(byte[] timerKey) {
-        return dueTimers == null ? null : dueTimers.get(timerKey);
+        if (firstTimer != null && Arrays.equals(firstTimer.timerKey, timerKey)) {
+ return firstTimer;
+ }
+ return laterTimers == null ? null : laterTimers.get(timerKey);
     }
 
     /** Returns the invocation that runs next, or null if the queue is empty. */
@@ -184,13 +212,9 @@ final class KeyQueue {
         if (owner != null) {
             return owner;
         }
-        Map.Entry<byte[], Invocation> timer = dueTimers == null ? null : dueTimers.firstEntry();
-        return timer != null && (firstRecord == null || firstRecord.followsTimer(timer.getKey()))
-                ? timer.getValue()
-                : firstRecord;
-    }
-
-    /** Gives the key to the result of {@link #peekInvocation}. */
+        return firstTimer != null && (firstRecord == null || firstRecord.followsTimer(Objects.requireNonNull(firstTimer.timerKey))) ? firstTimer : firstRecord;
+ }
+/** Gives the key to the result of {@link #peekInvocation}. */
     void acquireKey(Invocation invocation) {
         if (owner != null) {
             return;
@@ -200,21 +224,18 @@ final class KeyQueue {
         fastTimerCount += isOwnedByTimer() ? 1 : 0;
         processingTimerCount -= invocation.isProcessingTimer ? 1 : 0;
         if (invocation.timerKey != null) {
-            Objects.requireNonNull(dueTimers).remove(invocation.timerKey);
-            if (dueTimers.isEmpty()) {
-                dueTimers = null;
-            }
-        } else {
-            firstRecord = invocation.nextRecord;
-            // A dead object in the old generation would otherwise keep all later records of a busy key alive.
-            invocation.nextRecord = null;
-            if (firstRecord == null) {
-                lastRecord = null;
-            }
-        }
-    }
-
-    void releaseKey() {
+            Map.Entry<byte[], Invocation> next = laterTimers == null ? null : laterTimers.pollFirstEntry();
+ firstTimer = next == null ? null : next.getValue();
+ } else if (laterRecords == null) {
+ firstRecord = null;
+ } else {
+ firstRecord = laterRecords.removeFirst();
+ if (laterRecords.isEmpty()) {
+ laterRecords = null;
+ }
+ }
+ }
+void releaseKey() {
         owner = null;
     }
 

@@ -16,7 +16,10 @@ import java.util.TreeMap;
 final class ShardTimers {
     static final long NO_SCAN = Long.MAX_VALUE;
 
-    final int shard;
+    /** The position among the shards of the task. */
+ final int index;
+
+ final int shard;
 
     /** The sort key of this object in its task: the last value of {@link #computeHead}. */
     byte[] head;
@@ -34,7 +37,8 @@ final class ShardTimers {
     /** The earliest time in {@code log}. */
     private long logTimeMillis = Long.MAX_VALUE;
 
-    ShardTimers(int shard, byte[] bound, long budgetBytes) {
+    ShardTimers(int index, int shard, byte[] bound, long budgetBytes) {
+ this.index = index;
         this.shard = shard;
         this.bound = bound;
         this.head = bound;
@@ -81,22 +85,19 @@ final class ShardTimers {
         return Arrays.compareUnsigned(logStart, first) < 0 ? logStart : first;
     }
 
-    /** Applies the log if it determines the head, and returns whether it did. */
-    boolean applyLogAtHead() {
-        if (log.getSize() == 0 || logTimeMillis > StorageKeys.getTimerTime(head)) {
-            return false;
-        }
-        applyLog();
-        return true;
-    }
+    /** Applies the log if it has a change at or before {@code timeMillis}, and returns whether it did. */
+ boolean applyLogThrough(long timeMillis) {
+ if (logTimeMillis > timeMillis || log.getSize() == 0) {
+ return false;
+ }
+ applyLog();
+ return true;
+ }
 
-    /** Returns the number of loaded timers at or before {@code timeMillis}. It may apply the log. */
-    int countDueTimers(long timeMillis) {
-        if (logTimeMillis <= timeMillis) {
-            applyLog();
-        }
-        return timers.countKeysBelow(StorageKeys.getTimerUpperBound(timeMillis));
-    }
+    /** Ignores the log. */
+ int countTimersBelow(byte[] timerKey) {
+ return timers.countKeysBelow(timerKey);
+ }
 
     boolean hasSortedTimers() {
         return !timers.isEmpty();

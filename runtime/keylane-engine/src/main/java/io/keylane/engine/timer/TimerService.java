@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,7 @@ public final class TimerService {
     private final Runnable onPageLoaded;
     private final List<ShardTimers> ownedShards = new ArrayList<>();
     private final @Nullable ShardTimers[] shardsByKeyGroup;
-    private final TreeSet<ShardTimers> shardsByHead = new TreeSet<>(TimerService::compareHeads);
+    private final ShardOrder shardsByHead;
     private final ArrayDeque<TimerChanges> retainedChanges = new ArrayDeque<>();
     private final long shardBudgetBytes;
     private final long maxBatchBytes;
@@ -70,6 +70,9 @@ public final class TimerService {
     private byte[] targetBound = StorageKeys.getTimerUpperBound(Long.MIN_VALUE);
     private long inputWatermark = Long.MIN_VALUE;
     private long loadedBytes;
+
+ /** The result of {@link #countDueTimers}, or negative if the shards must be counted again. */
+ private long dueTimerCount = -1;
 
     /** All timers of a shard at or below its watermark in {@code keyGroupWatermarks} have fired. */
     public TimerService(
@@ -87,12 +90,12 @@ public final class TimerService {
         shardsByKeyGroup = new ShardTimers[keyGroupWatermarks.length];
         for (int shard : shards) {
             ShardTimers timers =
-                    new ShardTimers(shard, StorageKeys.getTimerUpperBound(keyGroupWatermarks[shard]), shardBudgetBytes);
+                    new ShardTimers(ownedShards.size(), shard, StorageKeys.getTimerUpperBound(keyGroupWatermarks[shard]), shardBudgetBytes);
             shardsByKeyGroup[shard] = timers;
             ownedShards.add(timers);
-            shardsByHead.add(timers);
-        }
-        cursor = TimerCursor.createAt(shardsByHead.first().head);
+            }
+ shardsByHead = new ShardOrder(ownedShards);
+ cursor = TimerCursor.createAt(shardsByHead.getFirstShard().head);
     }
 
     public void startLoading() {
@@ -120,6 +123,7 @@ public final class TimerService {
     public void raiseInputWatermark(long watermark) {
         if (watermark > inputWatermark) {
             inputWatermark = watermark;
+ dueTimerCount = -1;
             targetBound = StorageKeys.getTimerUpperBound(watermark);
             distributeChangesIfNeeded();
         }
@@ -134,18 +138,19 @@ public final class TimerService {
         if (cursor.watermark() >= inputWatermark) {
             return 0;
         }
-        long count = 0;
-        for (ShardTimers timers : ownedShards) {
-            if (Arrays.compareUnsigned(timers.head, targetBound) < 0) {
-                long oldByteCount = timers.getByteCount();
-                count += timers.countDueTimers(inputWatermark);
-                updateShard(timers, oldByteCount);
-            }
-        }
-        return count;
-    }
-
-    public long getLoadedBytes() {
+        if (dueTimerCount < 0) {
+ dueTimerCount = 0;
+ shardsByHead.forEachShardThrough(inputWatermark, timers -> {
+ long oldByteCount = timers.getByteCount();
+ if (timers.applyLogThrough(inputWatermark)) {
+ updateShard(timers, oldByteCount);
+ }
+ dueTimerCount += timers.countTimersBelow(targetBound);
+ });
+ }
+ return dueTimerCount;
+ }
+public long getLoadedBytes() {
         return loadedBytes + changeBatch.getSize();
     }
 
@@ -166,14 +171,15 @@ public final class TimerService {
         }
         byte[] bound = findBound(handler);
         byte[] lastTimerKey = null;
-        while (Arrays.compareUnsigned(shardsByHead.first().head, bound) < 0) {
-            ShardTimers timers = shardsByHead.first();
+        while (Arrays.compareUnsigned(shardsByHead.getFirstShard().head, bound) < 0) {
+            ShardTimers timers = shardsByHead.getFirstShard();
             byte[] head = timers.head;
             long oldByteCount = timers.getByteCount();
-            if (timers.applyLogAtHead()) {
+            if (timers.applyLogThrough(StorageKeys.getTimerTime(head))) {
                 updateShard(timers, oldByteCount);
             } else if (timers.hasSortedTimers() && handler.canAcceptTimer()) {
                 timers.removeFirstTimer();
+ dueTimerCount--;
                 updateShard(timers, oldByteCount);
                 handler.acceptTimer(timers.shard, head);
                 lastTimerKey = head;
@@ -211,7 +217,10 @@ public final class TimerService {
                 loadedBytes += timers.getByteCount() - oldByteCount;
             }
         }
-        changeBatch.truncate(0);
+        if (earliestBatchMillis <= inputWatermark) {
+ dueTimerCount = -1;
+ }
+ changeBatch.truncate(0);
         earliestBatchMillis = Long.MAX_VALUE;
     }
 
@@ -230,9 +239,8 @@ public final class TimerService {
         loadedBytes += timers.getByteCount() - oldByteCount;
         byte[] head = timers.computeHead();
         if (!Arrays.equals(head, timers.head)) {
-            shardsByHead.remove(timers);
             timers.head = head;
-            shardsByHead.add(timers);
+ shardsByHead.updateShard(timers);
         }
         scanIfLow(timers);
     }
@@ -248,13 +256,11 @@ public final class TimerService {
             long oldByteCount = timers.getByteCount();
             timers.scanFloorEpoch = ShardTimers.NO_SCAN;
             timers.addPage(fromKey, entries, isLast, retainedChanges);
+ dueTimerCount = -1;
             updateShard(timers, oldByteCount);
             onPageLoaded.run();
         });
     }
 
-    private static int compareHeads(ShardTimers first, ShardTimers second) {
-        int order = Arrays.compareUnsigned(first.head, second.head);
-        return order != 0 ? order : Integer.compare(first.shard, second.shard);
-    }
+    
 }
