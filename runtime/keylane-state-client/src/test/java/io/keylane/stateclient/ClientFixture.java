@@ -67,9 +67,13 @@ public final class ClientFixture {
     }
 
     void issueReads(StateClient taskClient, int readCount) {
-        taskClient.readEntries(new CheckedReads(issuedReadCount, readCount, cluster.getNanos()));
-        issuedReadCount += readCount;
+        taskClient.readEntries(createReads(readCount));
         taskClient.flushReads();
+    }
+
+    ReadBatch createReads(int readCount) {
+        issuedReadCount += readCount;
+        return new CheckedReads(issuedReadCount - readCount, readCount, cluster.getNanos());
     }
 
     /** Issues 10,000 reads per second for {@code durationMillis}, and returns their sorted latencies. */

@@ -74,8 +74,6 @@ public final class Invocation {
     @Nullable
     KeyQueue queue;
 
-    
-
     /** Set with {@code queue}. */
     @Nullable
     WatermarkEpoch watermarkEpoch;
@@ -194,7 +192,9 @@ public final class Invocation {
         return key.bytes.length
                 + (input instanceof Timer ? 1 : 0)
                 + (lastRead == null ? 0 : lastRead.hash)
-                + byteCount + (outcomes == null ? 0 : 1) + (isBlocked ? 1 : 0);
+                + byteCount
+                + (outcomes == null ? 0 : 1)
+                + (isBlocked ? 1 : 0);
     }
 
     /** Returns whether the latest callback read by key. Running ahead cannot shorten any other wait. */

@@ -1,10 +1,9 @@
 package io.keylane.engine.keyed;
 
-import java.util.function.Predicate;
-import java.util.ArrayDeque;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.protocol.format.StorageKeys;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The pending records and due timers of one key. It exists only while there are any, or deferred timers. */
@@ -58,9 +58,10 @@ final class KeyQueue {
     private @Nullable Invocation firstRecord;
     private @Nullable Invocation firstTimer;
 
- // Most keys never have a second record or timer. Unlike those of a linked list, the loads of an array's records overlap.
- private @Nullable ArrayDeque<Invocation> laterRecords;
- private @Nullable TreeMap<byte[], Invocation> laterTimers;
+    // Most keys never have a second record or timer. Unlike those of a linked list, the loads of an array's records
+    // overlap.
+    private @Nullable ArrayDeque<Invocation> laterRecords;
+    private @Nullable TreeMap<byte[], Invocation> laterTimers;
 
     KeyQueue(OperatorKey key) {
         this.key = key;
@@ -100,8 +101,9 @@ final class KeyQueue {
             batch.add(next);
         }
         visitBlockedRecords(record -> batch.size() < maxSize && record.outstandingReadCount == 0 && batch.add(record));
- }
-void addRecord(Invocation record) {
+    }
+
+    void addRecord(Invocation record) {
         addedCount++;
         if (record.isProcessingTimer) {
             processingTimerCount++;
@@ -109,13 +111,13 @@ void addRecord(Invocation record) {
             flowMask |= 1L << record.flowIndex;
         }
         if (firstRecord == null) {
- firstRecord = record;
- return;
- }
- if (laterRecords == null) {
- laterRecords = new ArrayDeque<>();
- }
- laterRecords.addLast(record);
+            firstRecord = record;
+            return;
+        }
+        if (laterRecords == null) {
+            laterRecords = new ArrayDeque<>();
+        }
+        laterRecords.addLast(record);
     }
 
     /** Returns whether there are blocked records, and the first and the last belong to the same epoch. */
@@ -142,56 +144,56 @@ void addRecord(Invocation record) {
     }
 
     void forEachBlockedRecord(Consumer<Invocation> action) {
- visitBlockedRecords(record -> {
- action.accept(record);
- return true;
- });
- }
+        visitBlockedRecords(record -> {
+            action.accept(record);
+            return true;
+        });
+    }
 
- /** Visits the records in order until {@code visitor} returns false, and returns the last one that it has accepted. */
- private @Nullable Invocation visitBlockedRecords(Predicate<Invocation> visitor) {
- Invocation accepted = firstRecord != null && visitor.test(firstRecord) ? firstRecord : null;
- if (accepted != null && laterRecords != null) {
- for (Invocation record : laterRecords) {
- if (!visitor.test(record)) {
- break;
- }
- accepted = record;
- }
- }
- return accepted;
- }
+    /** Visits the records in order until {@code visitor} returns false, and returns the last one that it has accepted. */
+    private @Nullable Invocation visitBlockedRecords(Predicate<Invocation> visitor) {
+        Invocation accepted = firstRecord != null && visitor.test(firstRecord) ? firstRecord : null;
+        if (accepted != null && laterRecords != null) {
+            for (Invocation record : laterRecords) {
+                if (!visitor.test(record)) {
+                    break;
+                }
+                accepted = record;
+            }
+        }
+        return accepted;
+    }
 
     void addTimer(byte[] timerKey, Invocation timer) {
         if (firstTimer == null) {
- firstTimer = timer;
- } else {
- if (laterTimers == null) {
- laterTimers = new TreeMap<>(Arrays::compareUnsigned);
- }
- int order = Arrays.compareUnsigned(timerKey, firstTimer.timerKey);
- Invocation laterTimer = order < 0 ? firstTimer : timer;
- if (order != 0) {
- laterTimers.put(laterTimer.timerKey, laterTimer);
- }
- firstTimer = order <= 0 ? timer : firstTimer;
- }
+            firstTimer = timer;
+        } else {
+            if (laterTimers == null) {
+                laterTimers = new TreeMap<>(Arrays::compareUnsigned);
+            }
+            int order = Arrays.compareUnsigned(timerKey, firstTimer.timerKey);
+            Invocation laterTimer = order < 0 ? firstTimer : timer;
+            if (order != 0) {
+                laterTimers.put(laterTimer.timerKey, laterTimer);
+            }
+            firstTimer = order <= 0 ? timer : firstTimer;
+        }
         firstTimerMillis = Math.min(firstTimerMillis, StorageKeys.getTimerTime(timerKey));
         addedCount++;
     }
 
     /** Returns the latest of {@code minEpoch} and the epochs of the waiting invocations that precede {@code timerKey}. */
- Epoch findEpochForTimer(byte[] timerKey, Epoch minEpoch) {
- Map.Entry<byte[], Invocation> laterTimer = laterTimers == null ? null : laterTimers.lowerEntry(timerKey);
- Epoch epoch = minEpoch;
- if (laterTimer != null) {
- epoch = selectLaterEpoch(epoch, laterTimer.getValue().epoch);
- } else if (firstTimer != null && Arrays.compareUnsigned(firstTimer.timerKey, timerKey) < 0) {
- epoch = selectLaterEpoch(epoch, firstTimer.epoch);
- }
- Invocation lastRecord = visitBlockedRecords(record -> !record.followsTimer(timerKey));
- return lastRecord == null ? epoch : selectLaterEpoch(epoch, lastRecord.epoch);
- }
+    Epoch findEpochForTimer(byte[] timerKey, Epoch minEpoch) {
+        Map.Entry<byte[], Invocation> laterTimer = laterTimers == null ? null : laterTimers.lowerEntry(timerKey);
+        Epoch epoch = minEpoch;
+        if (laterTimer != null) {
+            epoch = selectLaterEpoch(epoch, laterTimer.getValue().epoch);
+        } else if (firstTimer != null && Arrays.compareUnsigned(firstTimer.timerKey, timerKey) < 0) {
+            epoch = selectLaterEpoch(epoch, firstTimer.epoch);
+        }
+        Invocation lastRecord = visitBlockedRecords(record -> !record.followsTimer(timerKey));
+        return lastRecord == null ? epoch : selectLaterEpoch(epoch, lastRecord.epoch);
+    }
 
     private static Epoch selectLaterEpoch(Epoch first, Epoch second) {
         return first.getNumber() >= second.getNumber() ? first : second;
@@ -201,9 +203,9 @@ void addRecord(Invocation record) {
     @Nullable
     Invocation findTimer(byte[] timerKey) {
         if (firstTimer != null && Arrays.equals(firstTimer.timerKey, timerKey)) {
- return firstTimer;
- }
- return laterTimers == null ? null : laterTimers.get(timerKey);
+            return firstTimer;
+        }
+        return laterTimers == null ? null : laterTimers.get(timerKey);
     }
 
     /** Returns the invocation that runs next, or null if the queue is empty. */
@@ -212,9 +214,13 @@ void addRecord(Invocation record) {
         if (owner != null) {
             return owner;
         }
-        return firstTimer != null && (firstRecord == null || firstRecord.followsTimer(Objects.requireNonNull(firstTimer.timerKey))) ? firstTimer : firstRecord;
- }
-/** Gives the key to the result of {@link #peekInvocation}. */
+        return firstTimer != null
+                        && (firstRecord == null
+                                || firstRecord.followsTimer(Objects.requireNonNull(firstTimer.timerKey)))
+                ? firstTimer
+                : firstRecord;
+    }
+    /** Gives the key to the result of {@link #peekInvocation}. */
     void acquireKey(Invocation invocation) {
         if (owner != null) {
             return;
@@ -225,17 +231,18 @@ void addRecord(Invocation record) {
         processingTimerCount -= invocation.isProcessingTimer ? 1 : 0;
         if (invocation.timerKey != null) {
             Map.Entry<byte[], Invocation> next = laterTimers == null ? null : laterTimers.pollFirstEntry();
- firstTimer = next == null ? null : next.getValue();
- } else if (laterRecords == null) {
- firstRecord = null;
- } else {
- firstRecord = laterRecords.removeFirst();
- if (laterRecords.isEmpty()) {
- laterRecords = null;
- }
- }
- }
-void releaseKey() {
+            firstTimer = next == null ? null : next.getValue();
+        } else if (laterRecords == null) {
+            firstRecord = null;
+        } else {
+            firstRecord = laterRecords.removeFirst();
+            if (laterRecords.isEmpty()) {
+                laterRecords = null;
+            }
+        }
+    }
+
+    void releaseKey() {
         owner = null;
     }
 

@@ -1,9 +1,9 @@
 package io.keylane.engine.timer;
 
-import java.util.function.Consumer;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A tournament tree that finds the shard with the lowest head. It stores no references, and loads a head only if times are equal. */
 final class ShardOrder {
@@ -27,18 +27,20 @@ final class ShardOrder {
     }
 
     /** Visits the shards whose head is at or before {@code timeMillis}. {@code action} may update its shard. */
- void forEachShardThrough(long timeMillis, Consumer<ShardTimers> action) {
- for (int index = 0; index < shards.length; index++) {
- if (headTimes[index] <= timeMillis) {
- action.accept(shards[index]);
- }
- }
- }
+    void forEachShardThrough(long timeMillis, Consumer<ShardTimers> action) {
+        for (int index = 0; index < shards.length; index++) {
+            if (headTimes[index] <= timeMillis) {
+                action.accept(shards[index]);
+            }
+        }
+    }
 
- /** Follows a change of {@code timers.head}. */
+    /** Follows a change of {@code timers.head}. */
     void updateShard(ShardTimers timers) {
         // Only the bound after all timers has no time.
-        headTimes[timers.index] = timers.head.length == TimerCursor.END_BOUND.length ? Long.MAX_VALUE : StorageKeys.getTimerTime(timers.head);
+        headTimes[timers.index] = timers.head.length == TimerCursor.END_BOUND.length
+                ? Long.MAX_VALUE
+                : StorageKeys.getTimerTime(timers.head);
         for (int node = (shards.length + timers.index) / 2; node > 0; node /= 2) {
             winners[node] = selectLowerShard(winners[2 * node], winners[2 * node + 1]);
         }

@@ -17,9 +17,9 @@ final class ShardTimers {
     static final long NO_SCAN = Long.MAX_VALUE;
 
     /** The position among the shards of the task. */
- final int index;
+    final int index;
 
- final int shard;
+    final int shard;
 
     /** The sort key of this object in its task: the last value of {@link #computeHead}. */
     byte[] head;
@@ -38,7 +38,7 @@ final class ShardTimers {
     private long logTimeMillis = Long.MAX_VALUE;
 
     ShardTimers(int index, int shard, byte[] bound, long budgetBytes) {
- this.index = index;
+        this.index = index;
         this.shard = shard;
         this.bound = bound;
         this.head = bound;
@@ -86,18 +86,18 @@ final class ShardTimers {
     }
 
     /** Applies the log if it has a change at or before {@code timeMillis}, and returns whether it did. */
- boolean applyLogThrough(long timeMillis) {
- if (logTimeMillis > timeMillis || log.getSize() == 0) {
- return false;
- }
- applyLog();
- return true;
- }
+    boolean applyLogThrough(long timeMillis) {
+        if (logTimeMillis > timeMillis || log.getSize() == 0) {
+            return false;
+        }
+        applyLog();
+        return true;
+    }
 
     /** Ignores the log. */
- int countTimersBelow(byte[] timerKey) {
- return timers.countKeysBelow(timerKey);
- }
+    int countTimersBelow(byte[] timerKey) {
+        return timers.countKeysBelow(timerKey);
+    }
 
     boolean hasSortedTimers() {
         return !timers.isEmpty();

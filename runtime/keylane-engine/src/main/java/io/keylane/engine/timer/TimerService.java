@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +70,8 @@ public final class TimerService {
     private long inputWatermark = Long.MIN_VALUE;
     private long loadedBytes;
 
- /** The result of {@link #countDueTimers}, or negative if the shards must be counted again. */
- private long dueTimerCount = -1;
+    /** The result of {@link #countDueTimers}, or negative if the shards must be counted again. */
+    private long dueTimerCount = -1;
 
     /** All timers of a shard at or below its watermark in {@code keyGroupWatermarks} have fired. */
     public TimerService(
@@ -89,13 +88,16 @@ public final class TimerService {
         maxBatchBytes = Math.min(MAX_BATCH_BYTES, budgetBytes / BATCH_BUDGET_DIVISOR);
         shardsByKeyGroup = new ShardTimers[keyGroupWatermarks.length];
         for (int shard : shards) {
-            ShardTimers timers =
-                    new ShardTimers(ownedShards.size(), shard, StorageKeys.getTimerUpperBound(keyGroupWatermarks[shard]), shardBudgetBytes);
+            ShardTimers timers = new ShardTimers(
+                    ownedShards.size(),
+                    shard,
+                    StorageKeys.getTimerUpperBound(keyGroupWatermarks[shard]),
+                    shardBudgetBytes);
             shardsByKeyGroup[shard] = timers;
             ownedShards.add(timers);
-            }
- shardsByHead = new ShardOrder(ownedShards);
- cursor = TimerCursor.createAt(shardsByHead.getFirstShard().head);
+        }
+        shardsByHead = new ShardOrder(ownedShards);
+        cursor = TimerCursor.createAt(shardsByHead.getFirstShard().head);
     }
 
     public void startLoading() {
@@ -123,7 +125,7 @@ public final class TimerService {
     public void raiseInputWatermark(long watermark) {
         if (watermark > inputWatermark) {
             inputWatermark = watermark;
- dueTimerCount = -1;
+            dueTimerCount = -1;
             targetBound = StorageKeys.getTimerUpperBound(watermark);
             distributeChangesIfNeeded();
         }
@@ -139,18 +141,19 @@ public final class TimerService {
             return 0;
         }
         if (dueTimerCount < 0) {
- dueTimerCount = 0;
- shardsByHead.forEachShardThrough(inputWatermark, timers -> {
- long oldByteCount = timers.getByteCount();
- if (timers.applyLogThrough(inputWatermark)) {
- updateShard(timers, oldByteCount);
- }
- dueTimerCount += timers.countTimersBelow(targetBound);
- });
- }
- return dueTimerCount;
- }
-public long getLoadedBytes() {
+            dueTimerCount = 0;
+            shardsByHead.forEachShardThrough(inputWatermark, timers -> {
+                long oldByteCount = timers.getByteCount();
+                if (timers.applyLogThrough(inputWatermark)) {
+                    updateShard(timers, oldByteCount);
+                }
+                dueTimerCount += timers.countTimersBelow(targetBound);
+            });
+        }
+        return dueTimerCount;
+    }
+
+    public long getLoadedBytes() {
         return loadedBytes + changeBatch.getSize();
     }
 
@@ -179,7 +182,7 @@ public long getLoadedBytes() {
                 updateShard(timers, oldByteCount);
             } else if (timers.hasSortedTimers() && handler.canAcceptTimer()) {
                 timers.removeFirstTimer();
- dueTimerCount--;
+                dueTimerCount--;
                 updateShard(timers, oldByteCount);
                 handler.acceptTimer(timers.shard, head);
                 lastTimerKey = head;
@@ -218,9 +221,9 @@ public long getLoadedBytes() {
             }
         }
         if (earliestBatchMillis <= inputWatermark) {
- dueTimerCount = -1;
- }
- changeBatch.truncate(0);
+            dueTimerCount = -1;
+        }
+        changeBatch.truncate(0);
         earliestBatchMillis = Long.MAX_VALUE;
     }
 
@@ -240,7 +243,7 @@ public long getLoadedBytes() {
         byte[] head = timers.computeHead();
         if (!Arrays.equals(head, timers.head)) {
             timers.head = head;
- shardsByHead.updateShard(timers);
+            shardsByHead.updateShard(timers);
         }
         scanIfLow(timers);
     }
@@ -256,11 +259,9 @@ public long getLoadedBytes() {
             long oldByteCount = timers.getByteCount();
             timers.scanFloorEpoch = ShardTimers.NO_SCAN;
             timers.addPage(fromKey, entries, isLast, retainedChanges);
- dueTimerCount = -1;
+            dueTimerCount = -1;
             updateShard(timers, oldByteCount);
             onPageLoaded.run();
         });
     }
-
-    
 }

@@ -126,6 +126,44 @@ class StateCacheTest {
         assertThat(findValue(cache, "colliding-absent")).isNull();
     }
 
+    @Test
+    void distinguishesKeysWithOneHashThatDifferInAnyByte() {
+        var cache = new StateCache(1 << 20, 0);
+        for (int length = 1; length < 150; length++) {
+            String key = "colliding-" + "a".repeat(length);
+            writeValue(cache, new DirtyEntries(1), key, "" + length);
+            assertThat(findValue(cache, key)).isEqualTo("" + length);
+            for (int index = 0; index < key.length(); index++) {
+                byte[] otherKey = key.getBytes(UTF_8);
+                otherKey[index]++;
+                assertThat(cache.pinEntry(hashKey(key), otherKey)).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void keepsStateThatIsReadWhileAnotherIsOnlyWritten() {
+        var random = new Random(1);
+        var cache = new StateCache(400_000, 0);
+        int missCount = 0;
+        for (int epoch = 1; epoch <= 2_000; epoch++) {
+            cache.openEpoch(epoch);
+            var dirty = new DirtyEntries(epoch);
+            for (int step = 0; step < 20; step++) {
+                // Between two reads of a key, the other state writes the whole budget on average.
+                String key = "read-" + random.nextInt(2_000);
+                if (!cache.pinEntry(hashKey(key), key.getBytes(UTF_8))) {
+                    missCount += epoch > 1_000 ? 1 : 0;
+                    writeValue(cache, dirty, key, "value");
+                }
+                writeValue(cache, dirty, "written-" + epoch + "-" + step, "x".repeat(200));
+            }
+            cache.completeCheckpoint(epoch);
+            assertThat(cache.evictPages(0)).isTrue();
+        }
+        assertThat(missCount).as("misses of 20,000 reads").isLessThan(1_000);
+    }
+
     private static int hashKey(String key) {
         if (key.startsWith("colliding-")) {
             return 1;
