@@ -125,7 +125,7 @@ final class ScriptedWorker implements MessageHandler {
                 List.of(),
                 boundaries,
                 destinationId,
-                "exchange");
+                "exchange", false);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.keylane.worker;
 
+import org.jspecify.annotations.Nullable;
 import io.keylane.api.Job;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.engine.keyed.RedactedException;
@@ -50,8 +51,12 @@ public final class WorkerRole implements NodeRole {
         WorkerSettings settings = WorkerConfiguration.createWorkerSettings(context.getConfiguration());
         PreparedJob job = prepareJob(context.getConfiguration());
         job.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
-        EventLoop mainLoop = context.getEnvironment().getMainLoop();
-        Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, settings), mainLoop)
+        PreparedJob guestJob = context.getConfiguration().get(WorkerConfiguration.LOCAL_RECOVERY) ? prepareJob(context.getConfiguration()) : null;
+ if (guestJob != null) {
+ guestJob.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
+ }
+ EventLoop mainLoop = context.getEnvironment().getMainLoop();
+        Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, guestJob, settings), mainLoop)
                 .join();
         context.addReadinessCheck(() -> worker.isReady()
                 ? null
@@ -112,11 +117,11 @@ public final class WorkerRole implements NodeRole {
         }
     }
 
-    private static Worker startWorker(NodeContext context, PreparedJob job, WorkerSettings settings) {
+    private static Worker startWorker(NodeContext context, PreparedJob job, @Nullable PreparedJob guestJob, WorkerSettings settings) {
         Worker worker = new Worker(
                 context.getEnvironment(),
                 context.getCoordinators(),
-                job,
+                job, guestJob,
                 settings,
                 context.getMeterRegistry(),
                 context::exitWithError);

@@ -84,8 +84,7 @@ class ElasticPlantedBugTest {
                         "P[35]",
                         new Mutation(
                                 "coordinator.leader.checkpoint.CheckpointTracker",
-                                "workers.isEmpty() || !workers.stream().allMatch(worker -> worker.isTakeoverComplete)",
-                                "workers.isEmpty()")),
+                                "!areTakeoversComplete()", "false")),
                 createCase(
                         "treat equal epochs as aligned",
                         "P2",

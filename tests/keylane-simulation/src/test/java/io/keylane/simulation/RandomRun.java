@@ -1,5 +1,6 @@
 package io.keylane.simulation;
 
+import io.keylane.simulation.fault.WorkerLosses;
 import static io.keylane.engine.model.Choices.chooseOne;
 
 import io.keylane.engine.worker.WorkerSettings;
@@ -73,7 +74,12 @@ public final class RandomRun {
         return runCluster(seed, seed % 8 == 1, seed % 8 == 2, seed % 8 == 3, true);
     }
 
-    /** Looks up keys throughout the run. Lookups may fail during the faults, but not afterwards. */
+    /** Like {@link #runElasticSeed}, with local recovery and further losses of workers. */
+ public static TestCluster runLocalRecoverySeed(long seed) {
+ return runCluster(seed, seed % 16 == 1, seed % 16 == 2, seed % 16 == 3, true, cluster -> {}, true);
+ }
+
+ /** Looks up keys throughout the run. Lookups may fail during the faults, but not afterwards. */
     public static void runLookupSeed(long seed) {
         AtomicReference<LookupReader> reader = new AtomicReference<>();
         TestCluster recovered =
@@ -100,6 +106,10 @@ public final class RandomRun {
             boolean stallsDisks,
             boolean isElastic,
             Consumer<TestCluster> clientStarter) {
+ return runCluster(seed, usesProductionStore, losesLog, stallsDisks, isElastic, clientStarter, false);
+ }
+
+ private static TestCluster runCluster(long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks, boolean isElastic, Consumer<TestCluster> clientStarter, boolean hasLocalRecovery) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
@@ -118,7 +128,9 @@ public final class RandomRun {
         if (usesProductionStore) {
             cluster.useProductionStore(StoreConfiguration.createRandom(random));
         }
-        FaultInjector injector = new FaultInjector(cluster);
+        var losses = new WorkerLosses(cluster, stallRandom);
+ if (hasLocalRecovery) { cluster.enableLocalRecovery(); }
+ FaultInjector injector = new FaultInjector(cluster);
         double enableProbability = chooseOne(random, 0.1, 0.25, 0.7);
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> random.nextDouble() < enableProbability)
@@ -163,6 +175,7 @@ public final class RandomRun {
             if (stallsDisks) {
                 stalls.drawStall();
             }
+ if (hasLocalRecovery && !losesLog) { losses.drawLoss(); }
             if (isElastic && seed % RUNS_PER_REPLAY_TOOL == 0 && step == STEP_COUNT / 3) {
                 crashWorkersAndStartReplayTool(cluster, random);
             }
@@ -179,7 +192,8 @@ public final class RandomRun {
         }
         injector.cancelScheduledFaults();
         cluster.waitUntil(() -> !injector.hasActiveFault(), "the faults have ended");
-        cluster.recordEndOfFaults();
+        if (losses.isActive()) { cluster.waitUntil(() -> !losses.isActive(), "the lost worker has returned"); }
+ cluster.recordEndOfFaults();
         if (isBounded) {
             cluster.finishInput();
         }

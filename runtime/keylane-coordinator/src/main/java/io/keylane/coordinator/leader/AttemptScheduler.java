@@ -52,6 +52,7 @@ final class AttemptScheduler {
     private final LeaderContext context;
     private final WorkerRegistry workers;
     private final StorageRegistry storage;
+ private final LaneScheduler lanes;
     /** When the current attempt started or was halted, or this leadership began. */
     private long phaseStartNanos;
     /** When the job last had no admitted worker. */
@@ -68,7 +69,8 @@ final class AttemptScheduler {
         this.storage = storage;
         this.rescaling = new RescalePolicy(context, workers);
         this.exclusions = new WorkerExclusions(context, workers, storage);
-        this.phaseStartNanos = context.clock.getNanos();
+        this.lanes = new LaneScheduler(context, exclusions);
+ this.phaseStartNanos = context.clock.getNanos();
         this.lastEmptyNanos = phaseStartNanos;
     }
 
@@ -144,13 +146,17 @@ final class AttemptScheduler {
     Change planAttempt(JobRecord job, CheckpointTracker tracker, boolean isStopRequested) {
         String restartCause = findRestartCause(job);
         String cause = restartCause == null && job.lifecycle().isActive() && !isStopRequested
-                ? rescaling.findCause(job, tracker)
+                ? findChangeCause(job, tracker)
                 : restartCause;
         if (cause == null || !areWorkersReady(job) || !storage.hasQuorumReported(job.placement())) {
             handoverAttempt = 0;
             return null;
         }
-        if (restartCause == null && !advanceHandover(job, tracker, cause)) {
+        Attempt continuation = isStopRequested || findHandoverCause(job) != null ? null : lanes.planMove(job, tracker, rescaling.selectWorkers(job), restartCause != null);
+ if (continuation != null) {
+ return new StartAttempt(continuation, job.catalog(), List.of(), exclusions.listUnrecordedIncidents(job));
+ }
+ if (restartCause == null && !advanceHandover(job, tracker, cause)) {
             return null;
         }
         List<WorkerRegistration> registrations = getRegistrations(rescaling.selectWorkers(job));
@@ -171,7 +177,7 @@ final class AttemptScheduler {
                 tracker::isAlignmentFinished);
         return new StartAttempt(
                 context.settings.checkpoints().mode().isElastic(attempt)
-                        ? attempt.withElasticEpochs(registrations.get(0).exchangeFingerprint())
+                        ? attempt.withElasticEpochs(registrations.get(0).exchangeFingerprint(), registrations.stream().allMatch(WorkerRegistration::hasLocalRecovery))
                         : attempt,
                 job.storedCatalog()
                         .withSchemas(registrations.get(0).schemas(), job.recoveryPoint()::computeMaxExpiryWatermark),
@@ -253,7 +259,21 @@ final class AttemptScheduler {
                                 context.settings.checkpoints().timeout()));
     }
 
-    /** Returns why a new attempt must start without a handover, or null. */
+    /** Returns why a healthy attempt should end, or null. */
+ private @Nullable String findChangeCause(JobRecord job, CheckpointTracker tracker) {
+ if (!hasPhaseTimedOut() && LaneScheduler.isMoving(job, tracker)) {
+ return null;
+ }
+ String rebalanceCause = lanes.findRebalanceCause(job);
+ String cause = rescaling.findCause(job, tracker);
+ return cause == null ? rebalanceCause : cause;
+ }
+
+ private boolean hasPhaseTimedOut() {
+ return context.clock.hasElapsed(phaseStartNanos, context.settings.checkpoints().timeout());
+ }
+
+ /** Returns why a new attempt must start without a handover, or null. */
     private @Nullable String findRestartCause(JobRecord job) {
         if (job.lifecycle().needsNewWorker()) {
             return !workers.hasResumingWorker(job) && workers.findReplayTool(job) == null

@@ -109,8 +109,7 @@ final class JobMonitors {
                 .handleCommit(
                         completion.checkpoint(),
                         oldestEpoch,
-                        tracker.getTriggerNanos(oldestEpoch),
-                        job.attempt().workers().size());
+                        tracker.getTriggerNanos(oldestEpoch), job.attempt().listWorkersWithoutGuests().size());
     }
 
     CheckpointsResponse listCheckpoints(String jobName, @Nullable HistoryPosition after, int limit) {

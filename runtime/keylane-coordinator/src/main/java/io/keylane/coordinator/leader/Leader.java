@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
@@ -128,7 +129,9 @@ public final class Leader implements MessageHandler {
                     .handleAcknowledgments(senderName, report.attempt(), report.acknowledgments());
             controller.handleReport(senderName, report);
             monitors.updateProgress(controller);
-        } else if (message instanceof PhaseReport report && controllers.hasController(report.jobName())) {
+        } else if (message instanceof ControlMessage.GuestReport guest && controllers.hasController(guest.report().jobName())) {
+ controllers.getController(guest.report().jobName()).handleGuestReport(senderName, guest.report());
+ } else if (message instanceof PhaseReport report && controllers.hasController(report.jobName())) {
             monitors.handlePhaseReport(controllers.getController(report.jobName()), senderName, report);
         } else if (message instanceof WorkerStatistics statistics && controllers.hasController(statistics.jobName())) {
             monitors.getMonitor(statistics.jobName()).handleStatistics(senderName, statistics);

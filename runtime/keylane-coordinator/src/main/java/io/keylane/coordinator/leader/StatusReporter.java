@@ -261,13 +261,14 @@ final class StatusReporter {
                         isWaitingForMerge,
                         0));
             } else {
-                WorkerProgress progress =
+                int guestIndex = job.attempt().findLane(session.getName(), session.incarnation, true);
+ WorkerProgress progress =
                         controller.getTracker(job).getWorkers().get(index);
                 statuses.add(new WorkerStatus(
                         session.getName(),
                         isAlive,
                         isUnknown,
-                        progress.worker.tasks().length,
+                        progress.worker.tasks().length + (guestIndex < 0 ? 0 : job.attempt().workers().get(guestIndex).tasks().length),
                         progress.acknowledgedEpoch,
                         progress.publishedEpoch,
                         progress.waitReason,

@@ -230,7 +230,7 @@ public final class JobMonitor {
     }
 
     private List<KeyStatus> listKeys(JobRecord job, boolean showsKeys) {
-        return job.attempt().workers().stream()
+        return job.attempt().listWorkersWithoutGuests().stream()
                 .map(worker -> worker.endpoint().name())
                 .flatMap(name -> Stream.ofNullable(statisticsByWorker.get(name))
                         .flatMap(received -> received.statistics().keys().stream())

@@ -29,7 +29,7 @@ final class TaskLoads {
 
     List<TaskStatus> listBusiestTasks(Attempt attempt, Predicate<String> isWorkerAlive, int limit) {
         List<TaskStatus> tasks = new ArrayList<>();
-        for (AssignedWorker worker : attempt.workers()) {
+        for (AssignedWorker worker : attempt.listWorkersWithoutGuests()) {
             Period period = periodsByWorker.get(worker.endpoint().name());
             if (period != null
                     && isWorkerAlive.test(worker.endpoint().name())

@@ -145,8 +145,7 @@ public final class AttemptPlanner {
                 mergeSinkPartitionCounts(job, workers),
                 alignment.formerCounts,
                 listAddedSources(job, positions),
-                alignment.alignments,
-                "");
+                alignment.alignments, "", null);
     }
 
     /**
@@ -202,8 +201,7 @@ public final class AttemptPlanner {
                 alone.sinkPartitionCounts(),
                 Map.of(),
                 List.of(),
-                Map.of(),
-                "");
+                Map.of(), "", null);
     }
 
     /**

@@ -83,7 +83,7 @@ final class SurvivorLayout {
 
     /** Returns the new index of each previous task, or -1. A restarted worker counts as its predecessor. */
     private static int @Nullable [] mapTasks(Attempt previous, List<AssignedWorker> workers) {
-        Map<String, int[]> oldTasksByWorker = previous.workers().stream()
+        Map<String, int[]> oldTasksByWorker = previous.listWorkersWithoutGuests().stream()
                 .collect(Collectors.toMap(worker -> worker.endpoint().name(), AssignedWorker::tasks));
         int[] newTasks = new int[previous.getTaskCount()];
         Arrays.fill(newTasks, TaskLayout.NO_TASK);

@@ -1,5 +1,8 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.protocol.LaneTable;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.EpochVector;
@@ -21,6 +24,7 @@ import java.util.TreeMap;
  * @param addedSources those that no checkpoint of workers had when the attempt started
  * @param alignments as in the assignment
  * @param exchangeFingerprint that of the workers; empty unless each may commit its epochs without the others
+ * @param lanes as in the assignment
  */
 public record Attempt(
         int number,
@@ -34,10 +38,10 @@ public record Attempt(
         Map<String, List<Integer>> formerPartitionCounts,
         List<String> addedSources,
         Map<String, AlignmentPlan> alignments,
-        String exchangeFingerprint) {
+        String exchangeFingerprint, @Nullable LaneTable lanes) {
     /** Precedes the first attempt. */
     static final Attempt NONE =
-            new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), "");
+            new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), "", null);
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber, List<String> newAddedSources) {
@@ -57,8 +61,7 @@ public record Attempt(
                 sinkPartitionCounts,
                 newFormerPartitionCounts,
                 newAddedSources,
-                alignments,
-                "");
+                alignments, "", null);
     }
 
     Attempt withMergeProgress(String source, MergeProgress progress) {
@@ -75,8 +78,7 @@ public record Attempt(
                 sinkPartitionCounts,
                 formerPartitionCounts,
                 addedSources,
-                newAlignments,
-                exchangeFingerprint);
+                newAlignments, exchangeFingerprint, lanes);
     }
 
     public AlignmentPlan getAlignment(String source) {
@@ -93,7 +95,7 @@ public record Attempt(
         return !exchangeFingerprint.isEmpty();
     }
 
-    public Attempt withElasticEpochs(String newExchangeFingerprint) {
+    public Attempt withElasticEpochs(String newExchangeFingerprint, boolean hasLocalRecovery) {
         return new Attempt(
                 number,
                 graphFingerprint,
@@ -105,9 +107,24 @@ public record Attempt(
                 sinkPartitionCounts,
                 formerPartitionCounts,
                 addedSources,
-                alignments,
-                newExchangeFingerprint);
-    }
+                alignments, newExchangeFingerprint, hasLocalRecovery ? LaneTable.createInitial(number, workers.size()) : null); }
+
+ public Attempt createContinuation(List<AssignedWorker> newWorkers, List<AssignedPartition> newPartitions, LaneTable newLanes) {
+ return new Attempt(number + 1, graphFingerprint, hasSink, newWorkers, keyGroupOwners, newPartitions, streamCount, sinkPartitionCounts, formerPartitionCounts, List.of(), alignments, exchangeFingerprint, newLanes);
+ }
+
+ public boolean isContinuation() {
+ return lanes != null && lanes.movedAcknowledgment() != null;
+ }
+
+ public boolean isGuest(int workerIndex) {
+ return lanes != null && lanes.getLane(workerIndex).isGuest();
+ }
+
+ /** Returns one element per process. */
+ public List<AssignedWorker> listWorkersWithoutGuests() {
+ return IntStream.range(0, workers.size()).filter(index -> !isGuest(index)).mapToObj(workers::get).toList();
+ }
 
     public boolean hasWorkerName(String workerName) {
         return workers.stream().anyMatch(worker -> worker.endpoint().name().equals(workerName));
@@ -119,9 +136,13 @@ public record Attempt(
 
     /** Returns the index of the worker process in {@code workers}, or -1. */
     public int findWorker(String name, long incarnation) {
+ return findLane(name, incarnation, false);
+ }
+
+ public int findLane(String name, long incarnation, boolean isGuest) {
         for (int index = 0; index < workers.size(); index++) {
             AssignedWorker worker = workers.get(index);
-            if (worker.incarnation() == incarnation && worker.endpoint().name().equals(name)) {
+            if (worker.incarnation() == incarnation && worker.endpoint().name().equals(name) && isGuest(index) == isGuest) {
                 return index;
             }
         }

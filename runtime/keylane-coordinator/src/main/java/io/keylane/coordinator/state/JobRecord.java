@@ -120,9 +120,9 @@ public record JobRecord(
                         attempt.streamCount(),
                         recoveryPoint.outboxShards(),
                         recoveryPoint.publishedEpoch(),
-                        recoveryPoint.streams()),
+                        recoveryPoint.streams(), List.of(), recoveryPoint.firstAttempt()),
                 recoveryPoint.vector(),
-                recoveryPoint.findPendingReplay());
+                attempt.isContinuation() ? null : recoveryPoint.findPendingReplay());
     }
 
     /** Returns an assignment that continues from the last completed checkpoint, and takes over no output. */
@@ -154,8 +154,7 @@ public record JobRecord(
                 assigned.formerPartitionCounts(),
                 assigned.alignments(),
                 assigned.isElastic(),
-                vector,
-                replay);
+                vector, replay, assigned.lanes());
     }
 
     /** Returns whether {@code update} takes effect on this revision. */
@@ -180,7 +179,7 @@ public record JobRecord(
 
     /** Returns whether the attempt has yet to commit logged records of an earlier one. */
     public boolean isReplaying() {
-        return recoveryPoint.findLoggedVector() != null
+        return recoveryPoint.findLoggedVector() != null && !attempt.isContinuation()
                 && (recoveryPoint.replay() != null || !hasAttemptCompletedCheckpoint());
     }
 
@@ -194,9 +193,10 @@ public record JobRecord(
         return decidedEpoch > getAttemptEpoch();
     }
 
-    /** Returns the epoch that all workers of the attempt have committed; initially the one before their first. */
+    /** Returns the epoch that all workers of the attempt have committed; initially the one that its first commit must exceed. */
     public long getAttemptEpoch() {
-        return (hasAttemptCompletedCheckpoint() ? getCompleted() : recoveryPoint.getAttemptParent()).epoch();
+        if (hasAttemptCompletedCheckpoint()) { return getCompleted().epoch(); }
+ return (attempt.isContinuation() ? recoveryPoint.getHighestCommit() : recoveryPoint.getAttemptParent()).epoch();
     }
 
     /** Likewise for one worker. */

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param vector null if the checkpoint is aligned; otherwise {@code checkpoint} has its lowest epoch
  * @param epochOffset what the history adds to an epoch: the partial checkpoints so far, minus the epochs of paddings and replays
  * @param replay null unless {@code checkpoint} is a step of this replay
+ * @param firstAttempt the attempt that the checkpoint's continues, or 0
  */
 public record RecoveryPoint(
         CheckpointId checkpoint,
@@ -54,7 +55,7 @@ public record RecoveryPoint(
         long earlierOutputEpoch,
         @Nullable EpochVector vector,
         long epochOffset,
-        @Nullable LogReplay replay) {
+        @Nullable LogReplay replay, int firstAttempt) {
 
     private record PartitionKey(String source, int partition) {}
 
@@ -72,9 +73,7 @@ public record RecoveryPoint(
                 List.of(),
                 List.of(),
                 0,
-                null,
-                0,
-                null);
+                null, 0, null, 0);
     }
 
     /** Returns whether this is a checkpoint whose stored state has all effects of the input up to {@code positions}. */
@@ -202,15 +201,14 @@ public record RecoveryPoint(
                 Math.max(publishedEpoch, completion.publishedEpoch()),
                 findFinalEpoch(completion),
                 summary == null ? null : getEventTime().advanceTo(summary, attempt.keyGroupOwners(), watermarks),
-                checkpoint.attempt() == attempt.number() ? earlierRecordCounts : getRecordCounts(),
+                checkpoint.attempt() == attempt.number() || attempt.isContinuation() ? earlierRecordCounts : getRecordCounts(),
                 summary == null ? List.of() : summary.recordCounts(),
                 completion.streams(),
                 getLastOutputEpoch(),
                 completion.workerEpochs().isEmpty() ? null : attempt.createVector(completion.workerEpochs()),
                 newEpochOffset,
                 completion.isReplayStep()
-                        ? Objects.requireNonNull(findPendingReplay()).withPositions(completion.replayPositions())
-                        : null);
+                        ? Objects.requireNonNull(findPendingReplay()).withPositions(completion.replayPositions()) : null, attempt.lanes() == null ? 0 : attempt.lanes().firstAttempt());
     }
 
     /** Returns the recovery point at an editor's commit. */
@@ -228,9 +226,7 @@ public record RecoveryPoint(
                 attemptRecordCounts,
                 List.of(),
                 getLastOutputEpoch(),
-                null,
-                epochOffset,
-                null);
+                null, epochOffset, null, 0);
         return commit.maxWatermark() == null
                 ? committed
                 : committed.withLoweredWatermarks(commit.maxWatermark(), catalog);
@@ -250,9 +246,7 @@ public record RecoveryPoint(
                 List.of(),
                 List.of(),
                 0,
-                null,
-                0,
-                null);
+                null, 0, null, 0);
     }
 
     RecoveryPoint withoutSources(List<String> sources) {
@@ -279,8 +273,7 @@ public record RecoveryPoint(
                 streams,
                 earlierOutputEpoch,
                 vector,
-                epochOffset,
-                replay);
+                epochOffset, replay, firstAttempt);
     }
 
     RecoveryPoint withAllOutputPublished(List<StreamPosition> finalStreams) {
@@ -298,8 +291,7 @@ public record RecoveryPoint(
                 finalStreams,
                 getLastOutputEpoch(),
                 vector,
-                epochOffset,
-                replay);
+                epochOffset, replay, firstAttempt);
     }
 
     /** Returns this point with the lowest watermark for all operators except {@code keptOperators}. */
@@ -341,8 +333,7 @@ public record RecoveryPoint(
                 streams,
                 earlierOutputEpoch,
                 vector,
-                epochOffset,
-                replay);
+                epochOffset, replay, firstAttempt);
     }
 
     private static long[] createLowestWatermarks(int keyGroupCount) {

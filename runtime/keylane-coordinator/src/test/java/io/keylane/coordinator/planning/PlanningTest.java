@@ -94,7 +94,7 @@ final class PlanningTest {
                 Map.of(),
                 List.of(),
                 Map.of(),
-                "");
+                "", null);
 
         TaskLayout layout = SurvivorLayout.planLayout(
                 previous,

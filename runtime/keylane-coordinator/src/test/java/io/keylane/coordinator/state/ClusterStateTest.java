@@ -247,7 +247,7 @@ final class ClusterStateTest {
                 Map.of(),
                 List.of(),
                 Map.of(),
-                "");
+                "", null);
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 

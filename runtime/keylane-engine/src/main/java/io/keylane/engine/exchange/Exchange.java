@@ -1,5 +1,11 @@
 package io.keylane.engine.exchange;
 
+import java.util.Arrays;
+import java.util.Objects;
+import io.keylane.engine.replay.MissedEpochReader;
+import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.runtime.Transport;
+import java.util.HashMap;
 import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.PendingBytes;
@@ -43,8 +49,17 @@ public final class Exchange implements ReplayTarget {
     private final EventLoop loop;
     private final ExchangeSettings settings;
 
-    private final TaskLocations locations;
+    private TaskLocations locations;
     private final int workerIndex;
+ private final int exchangeIndex;
+ private final Transport transport;
+
+ /** By moved peer, its new elements that wait while the last epochs of its former process are read from the log. */
+ private final Map<Integer, List<StreamElement>> deferredElements = new HashMap<>();
+
+ /** By worker. A moved lane, and its senders, repeat epochs. */
+ private final long[] lastBarrierEpochs;
+
 
     private final List<PeerBuffer> buffers = new ArrayList<>();
     private final Map<Integer, PeerStream> streamsByWorkerIndex = new LinkedHashMap<>();
@@ -88,6 +103,8 @@ public final class Exchange implements ReplayTarget {
         this.locations = new TaskLocations(assignment.workers());
         this.settings = settings;
         this.workerIndex = workerIndex;
+ this.exchangeIndex = exchangeIndex;
+ this.transport = environment.getTransport();
         commitWait = new CommitWait(loop);
         credit = new ExchangeCredit(
                 loop,
@@ -104,9 +121,13 @@ public final class Exchange implements ReplayTarget {
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
         delivery = new TaskDelivery(locations, localTasks, firstEpoch);
         inbox = isElastic ? new ExchangeInbox(locations, workerIndex, flowCount, delivery) : null;
-        var sender = new ExchangeMessage.Sender(assignment.jobId(), assignment.attempt(), workerIndex, exchangeIndex);
+        if (inbox != null && assignment.isContinuation()) {
+ inbox.inheritCursors(Objects.requireNonNull(assignment.parentVector()));
+ }
+ lastBarrierEpochs = new long[locations.getWorkerCount()];
+ Arrays.fill(lastBarrierEpochs, firstEpoch - 1);
         for (int peerIndex = 0; peerIndex < locations.getWorkerCount(); peerIndex++) {
-            addPeer(environment, sender, peerIndex, flowCount);
+            addPeer(assignment, peerIndex, flowCount);
         }
     }
 
@@ -186,7 +207,50 @@ public final class Exchange implements ReplayTarget {
         return inbox == null ? new int[0] : inbox.takeCursorLags();
     }
 
-    /** Receives a message of this attempt. */
+    /**
+ * Continues both directions with the new process of the lane that {@code continuation} moves. The committed epochs must be those of its
+ * parent. Returns false if a local epoch depends on records that the lane has not committed.
+ */
+ public boolean tryReplacePeer(ControlMessage.Assignment continuation, MissedEpochReader reader) {
+ ExchangeInbox epochs = Objects.requireNonNull(inbox);
+ int peerIndex = Objects.requireNonNull(continuation.lanes()).findMovedIndex();
+ long intactEpoch = epochs.getIntactEpoch(peerIndex);
+ if (epochs.hasAdmittedAfter(peerIndex, intactEpoch) || deferredElements.containsKey(peerIndex)) {
+ return false;
+ }
+ locations = new TaskLocations(continuation.workers());
+ credit.restartPeer(peerIndex);
+ for (StreamElement element : epochs.discardElementsAfter(peerIndex, intactEpoch)) {
+ element.chunks().forEach(chunk -> credit.recordFormerChunk(peerIndex, chunk, true));
+ }
+ resendElements(continuation, peerIndex);
+ List<StreamElement> deferred = new ArrayList<>();
+ deferredElements.put(peerIndex, deferred);
+ reader.readEpochs(peerIndex, intactEpoch, chunksByEpoch -> {
+ for (long epoch = intactEpoch + 1; epoch <= continuation.parent().epoch(); epoch++) {
+ List<RecordChunk> chunks = chunksByEpoch.getOrDefault(epoch, List.of());
+ chunks.forEach(chunk -> credit.recordFormerChunk(peerIndex, chunk, false));
+ epochs.addRecoveredEpoch(peerIndex, epoch, chunks);
+ }
+ deferredElements.remove(peerIndex);
+ deferred.forEach(element -> epochs.addElement(peerIndex, element));
+ });
+ return true;
+ }
+
+ private void resendElements(ControlMessage.Assignment continuation, int peerIndex) {
+ EpochVector vector = Objects.requireNonNull(continuation.parentVector());
+ long cursor = vector.workers().get(peerIndex).getCursor(workerIndex);
+ List<StreamElement> elements = getStream(peerIndex).listElementsAfter(cursor);
+ streamsByWorkerIndex.put(peerIndex, createStream(continuation, peerIndex));
+ for (StreamElement element : elements) {
+ element.chunks().forEach(credit::recordResentChunk);
+ getStream(peerIndex).sendElement(new StreamElement(element.epoch(), element.chunks(), element.watermark(), element.closesEpoch(), credit.announceGrants(peerIndex), element.idleLimit(), ring == null ? null : ring.createToken(), element.epochBytes()));
+ }
+ flushInBatch(buffers.get(peerIndex));
+ }
+
+ /** Receives a message of this attempt. */
     public void handleMessage(ExchangeMessage message) {
         PeerStream stream = streamsByWorkerIndex.get(message.sender().workerIndex());
         if (stream != null) {
@@ -228,14 +292,26 @@ public final class Exchange implements ReplayTarget {
         credit.close();
     }
 
-    private void addPeer(Environment environment, ExchangeMessage.Sender sender, int peerIndex, int flowCount) {
+    private PeerStream createStream(ControlMessage.Assignment assignment, int peerIndex) {
+ return new PeerStream(transport, assignment, workerIndex, exchangeIndex, peerIndex, () -> inbox == null ? 0 : inbox.getCommittedCursor(peerIndex), element -> receiveElement(peerIndex, element));
+ }
+
+ private PeerStream getStream(int peerIndex) {
+ return Objects.requireNonNull(streamsByWorkerIndex.get(peerIndex));
+ }
+
+ private void recordBarrier(int senderIndex, long epoch) {
+ for (; lastBarrierEpochs[senderIndex] < epoch; lastBarrierEpochs[senderIndex]++) {
+ credit.recordBarrier(senderIndex);
+ }
+ }
+
+ private void addPeer(ControlMessage.Assignment assignment, int peerIndex, int flowCount) {
 
         Consumer<StreamElement> destination = element -> receiveElement(peerIndex, element);
         if (peerIndex != workerIndex) {
-            var stream =
-                    new PeerStream(environment.getTransport(), sender, locations.getWorkerName(peerIndex), destination);
-            streamsByWorkerIndex.put(peerIndex, stream);
-            destination = stream::sendElement;
+            streamsByWorkerIndex.put(peerIndex, createStream(assignment, peerIndex));
+ destination = element -> getStream(peerIndex).sendElement(element);
         }
         buffers.add(new PeerBuffer(
                 flowCount * locations.getTasks(peerIndex).length,
@@ -248,8 +324,7 @@ public final class Exchange implements ReplayTarget {
         if (ring != null && (element.token() != null || ring.isLimiting())) {
             ring.receiveToken(senderIndex, element.token());
         }
-        if (element.closesEpoch()) {
-            credit.recordBarrier(senderIndex);
+        if (element.closesEpoch()) { recordBarrier(senderIndex, element.epoch());
         }
         element.chunks().forEach(chunk -> credit.recordReceivedChunk(senderIndex, chunk));
         credit.applyGrants(senderIndex, element.grants());
@@ -264,7 +339,8 @@ public final class Exchange implements ReplayTarget {
         if (senderIndex == workerIndex && ring != null && ring.isLimiting()) {
             inbox.alignEpochs(element.epoch());
         }
-        inbox.addElement(senderIndex, element);
+        List<StreamElement> deferred = deferredElements.get(senderIndex);
+ if (deferred == null) { inbox.addElement(senderIndex, element); } else { deferred.add(element); }
     }
 
     private void flushInBatch(PeerBuffer buffer) {

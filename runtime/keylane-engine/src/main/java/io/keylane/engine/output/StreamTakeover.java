@@ -81,7 +81,7 @@ final class StreamTakeover {
         String conflict = findConflict(progress);
         if (conflict != null) {
             onConflict.accept(conflict);
-        } else if (progress == null || progress.attempt() != parent.attempt()) {
+        } else if (progress == null || !isOfParentAttempt(progress)) {
             // Either the parent attempt had no such stream, or a later attempt finished it before writing its marker.
             onFinished.run();
         } else if (progress.epoch() > assignment.takeover().publishedEpoch()) {
@@ -100,7 +100,7 @@ final class StreamTakeover {
     boolean isReplayable(StreamProgress progress) {
         long publishedEpoch = assignment.takeover().publishedEpoch();
         boolean hasPosition = streamIndex < assignment.takeover().streams().size();
-        return progress.attempt() == parent.attempt()
+        return isOfParentAttempt(progress)
                 && publishedEpoch < parent.epoch()
                 && (progress.epoch() > publishedEpoch || (hasPosition && !isBehindDeletedOutput(progress)));
     }
@@ -167,7 +167,7 @@ final class StreamTakeover {
                             parent,
                             OLDER_STATE_REMEDY);
         }
-        if (shards.length > 0 && (progress == null || progress.attempt() < parent.attempt())) {
+        if (shards.length > 0 && (progress == null || progress.attempt() < getFirstAttempt())) {
             return ("Output stream %d has no progress record of attempt=%d, which completed checkpoint %s. The record"
                             + " was deleted or the job has another destination, so output could be lost or repeated."
                             + " To add a destination, restore a savepoint of the stopped job with --replace.")
@@ -196,7 +196,7 @@ final class StreamTakeover {
     private boolean isBehindDeletedOutput(StreamProgress progress) {
         List<StreamPosition> streams = assignment.takeover().streams();
         long publishedEpoch = assignment.takeover().publishedEpoch();
-        return progress.attempt() == parent.attempt()
+        return isOfParentAttempt(progress)
                 && streamIndex < streams.size()
                 && progress.epoch()
                         <= Math.min(publishedEpoch, streams.get(streamIndex).getRequiredEpoch(publishedEpoch));
@@ -252,4 +252,13 @@ final class StreamTakeover {
         outboxesByEpoch.headMap(throughEpoch, true).forEach(queue::addEpoch);
         return throughEpoch;
     }
+
+/** A lane writes the attempt that has started it, also in the continuations of that attempt. */
+ private boolean isOfParentAttempt(StreamProgress progress) {
+ return progress.attempt() >= getFirstAttempt() && progress.attempt() <= parent.attempt();
+ }
+
+ private int getFirstAttempt() {
+ return assignment.takeover().firstAttempt() == 0 ? parent.attempt() : assignment.takeover().firstAttempt();
+ }
 }

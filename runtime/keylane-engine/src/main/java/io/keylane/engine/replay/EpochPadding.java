@@ -1,5 +1,6 @@
 package io.keylane.engine.replay;
 
+import java.util.function.IntConsumer;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
@@ -33,8 +34,9 @@ public final class EpochPadding {
                 : new CheckpointId(assignment.attempt(), assignment.parent().epoch());
     }
 
-    public void padShards(
-            ClientContext context, ControlMessage.Assignment assignment, IntStream shards, MeterRegistry registry) {
+    /** {@code onDurable} receives the placement version when the shards of one former worker are padded. */
+ public void padShards(
+            ClientContext context, ControlMessage.Assignment assignment, IntStream shards, MeterRegistry registry, IntConsumer onDurable) {
         if (assignment.parentVector() == null) {
             return;
         }
@@ -51,7 +53,7 @@ public final class EpochPadding {
                     registry);
             stagers.add(stager);
             for (long epoch = parent.epoch() + 1; epoch <= assignment.parent().epoch(); epoch++) {
-                stager.stageEpoch(epoch, Long.MIN_VALUE, segments, placementVersion -> {});
+                stager.stageEpoch(epoch, Long.MIN_VALUE, segments, epoch == assignment.parent().epoch() ? onDurable : placementVersion -> {});
             }
         });
     }

@@ -40,18 +40,7 @@ public final class ParentFloorTransport implements Transport {
         } else if (message instanceof ScanRequest scan && scan.floor().equals(assignment.parent())) {
             transport.sendMessage(
                     nodeName,
-                    new ScanRequest(
-                            scan.client(),
-                            scan.requestId(),
-                            scan.shard(),
-                            assignment.getShardParent(scan.shard()),
-                            scan.isPinned(),
-                            scan.fromKey(),
-                            scan.toKey(),
-                            scan.maxEntryCount(),
-                            scan.maxBytes(),
-                            scan.isTail(),
-                            scan.search()));
+                    scan.withClientAndFloor(scan.client(), assignment.getShardParent(scan.shard())));
         } else {
             transport.sendMessage(nodeName, message);
         }

@@ -46,7 +46,7 @@ public final class EpochStager {
         }
     }
 
-    private final ClientContext context;
+    private ClientContext context;
     private final ReplicaWriter.Meters meters;
     private final int[] shards;
     private final int jobShardCount;
@@ -60,7 +60,7 @@ public final class EpochStager {
     private final ArrayDeque<StagedEpoch> undurableEpochs = new ArrayDeque<>();
     private CheckpointId lastCheckpoint;
     private CheckpointId commonCommit = CheckpointId.INITIAL;
-    private int placementVersion;
+    private Placement currentPlacement;
 
     private boolean isCheckScheduled;
 
@@ -75,6 +75,7 @@ public final class EpochStager {
         this.shards = shards;
         this.jobShardCount = placement.getShardCount();
         this.lastCheckpoint = parent;
+ this.currentPlacement = placement;
         updatePlacement(placement);
     }
 
@@ -138,7 +139,7 @@ public final class EpochStager {
 
     /** Switches to a placement with a higher version, whose endpoints are registered with the transport. */
     public void updatePlacement(Placement placement) {
-        placementVersion = placement.version();
+        currentPlacement = placement;
         groups = ShardGroup.createGroups(shards, placement);
         Map<String, BitSet> shardsByNode = new HashMap<>();
         quorums.clear();
@@ -161,7 +162,26 @@ public final class EpochStager {
         reportDurableEpochs();
     }
 
-    /** Releases all segments. No further epoch is reported. */
+    /** Stages the epochs after the committed {@code parent} again, as those of {@code attempt}. Each is reported as durable again. */
+ public void restageEpochs(int attempt, CheckpointId parent) {
+ var client = new StorageMessage.Client(context.client().jobId(), attempt, context.client().index());
+ context = new ClientContext(context.loop(), context.transport(), client, context.settings());
+ List<StagedEpoch> formerEpochs = List.copyOf(retainedEpochs);
+ retainedEpochs.clear();
+ undurableEpochs.clear();
+ writersByNode.clear();
+ lastCheckpoint = parent;
+ for (StagedEpoch former : formerEpochs) {
+ var checkpoint = new CheckpointId(attempt, former.getEpoch());
+ retainedEpochs.addLast(new StagedEpoch(checkpoint, lastCheckpoint, commonCommit, former.watermark(), former.blocks(), former.largeSegments(), context.loop().getNanos(), former.onDurable()));
+ lastCheckpoint = checkpoint;
+ }
+ undurableEpochs.addAll(retainedEpochs);
+ updatePlacement(currentPlacement);
+ scheduleCheck();
+ }
+
+ /** Releases all segments. No further epoch is reported. */
     public void close() {
         completeCheckpoint(Long.MAX_VALUE);
         undurableEpochs.clear();
@@ -219,7 +239,7 @@ public final class EpochStager {
             if (!quorums.stream().allMatch(quorum -> quorum.isReached(epoch))) {
                 return;
             }
-            undurableEpochs.removeFirst().onDurable().accept(placementVersion);
+            undurableEpochs.removeFirst().onDurable().accept(currentPlacement.version());
         }
     }
 

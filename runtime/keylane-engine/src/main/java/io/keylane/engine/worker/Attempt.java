@@ -1,5 +1,9 @@
 package io.keylane.engine.worker;
 
+import io.keylane.protocol.CheckpointId;
+import java.util.Objects;
+import io.keylane.engine.replay.MissedEpochReader;
+import io.keylane.protocol.EpochVector;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.exchange.Exchange;
@@ -55,14 +59,14 @@ final class Attempt {
     private boolean isClosed;
     private @Nullable Failure failure;
 
-    Attempt(WorkerContext context, ControlMessage.Assignment assignment, int workerIndex, Runnable onReportChanged) {
+    Attempt(WorkerContext context, ControlMessage.Assignment assignment, int workerIndex, AttemptHost host) {
 
         this.context = context;
         this.startNanos = context.environment().getMainLoop().getNanos();
         this.assignment = assignment;
         this.workerIndex = workerIndex;
         isWarmUp = context.isWarmUp();
-        this.onReportChanged = onReportChanged;
+        this.onReportChanged = host.onReportChanged();
         components = new AttemptComponents(
                 context,
                 assignment,
@@ -71,7 +75,7 @@ final class Attempt {
                         new TaskEventRelay(group, this, localIndex, exchangeIndex, log),
                 new PublisherEvents(),
                 this::handleDurableEpoch,
-                this::requestTrigger);
+                this::requestTrigger, host);
         isReplaying = assignment.replay() != null;
         router = new AttemptRouter(context.environment().getTransport(), components);
         reporter = new AttemptReporter(this, components, context.job());
@@ -84,14 +88,41 @@ final class Attempt {
         router.registerEndpoints();
         components.publisher.start();
         components.padding.padShards(
-                components.clientContext, assignment, components.listKeyGroups(), context.registry());
+                components.clientContext, assignment, components.listKeyGroups(), context.registry(), this::handleDurablePadding);
         if (components.replay != null) {
             components.tasks.forEach(task -> task.setReplaying(true));
             components.replay.scheduleRecords();
         }
     }
 
-    void startTasks() {
+    private void handleDurablePadding(int placementVersion) {
+ if (assignment.isContinuation()) {
+ components.collector.acknowledgePadding(assignment, workerIndex, placementVersion);
+ onReportChanged.run();
+ }
+ }
+
+ /** Adopts the number of {@code next} and returns true, if that continues this lane. */
+ boolean tryContinue(ControlMessage.Assignment next) {
+ if (!next.isContinuation() || next.jobId() != assignment.jobId() || next.attempt() != getNumber() + 1 || next.getStartAttempt(workerIndex) != assignment.attempt()) {
+ return false;
+ }
+ EpochVector vector = Objects.requireNonNull(next.parentVector());
+ CheckpointId parent = next.getStreamParent(workerIndex);
+ next.workers().forEach(worker -> context.environment().getTransport().registerEndpoint(worker.endpoint()));
+ components.lane.addContinuation(next.attempt(), parent.epoch());
+ components.padding.close();
+ completeEpochs(parent.epoch());
+ components.collector.restageEpochs(next.attempt(), parent);
+ getExchange(0).raiseCommittedEpochs(vector::getWorkerEpoch);
+ if (!getExchange(0).tryReplacePeer(next, new MissedEpochReader(next, workerIndex, components.outboxReader))) {
+ components.collector.withdrawAcknowledgments();
+ recordFailure(new Failure(false, "All workers restart, because an open epoch has uncommitted records of a moved worker", "", -1, -1));
+ }
+ return true;
+ }
+
+ void startTasks() {
         context.job().setSinkPartitionCounts(assignment.sinkPartitionCounts());
         if (isWarmUp) {
             context.job().alignSources(source -> ReaderAlignment.UNORDERED);
@@ -118,7 +149,7 @@ final class Attempt {
             components.tasks.forEach(task -> task.setReplaying(false));
         }
         updatePause();
-        if (directive.completed().attempt() == assignment.attempt()) {
+        if (directive.completed().attempt() == getNumber()) {
             completeEpochs(directive.getCommittedEpoch(workerIndex));
             getExchange(0).raiseCommittedEpochs(directive::getCommittedEpoch);
         }
@@ -163,7 +194,7 @@ final class Attempt {
     }
 
     int getNumber() {
-        return assignment.attempt();
+        return components.lane.getAttempt();
     }
 
     long getTriggeredEpoch() {

@@ -59,12 +59,13 @@ final class AttemptRouter {
 
     void handleStorageResponse(String nodeName, StorageMessage response) {
         StorageMessage.Client client = response.client();
+ int index = client.index()- components.clientOffset;
         if (isSameAttempt(client.jobId(), client.attempt())) {
-            if (client.index() >= 0 && client.index() < components.groups.size()) {
-                components.groups.get(client.index()).passResponse(response);
-            } else if (client.index() == AttemptComponents.MAIN_LOOP_CLIENT_INDEX) {
+            if (index >= 0 && index < components.groups.size()) {
+                components.groups.get(index).passResponse(response);
+            } else if (index == AttemptComponents.MAIN_LOOP_CLIENT_INDEX) {
                 components.outboxReader.handleResponse(response);
-                components.stager.handleResponse(nodeName, response);
+                if (client.attempt() == components.lane.getAttempt()) { components.stager.handleResponse(nodeName, response); }
                 components.padding.handleResponse(nodeName, response);
             }
         }
@@ -75,6 +76,6 @@ final class AttemptRouter {
     }
 
     private boolean isSameAttempt(int jobId, int attempt) {
-        return jobId == assignment.jobId() && attempt == assignment.attempt();
+        return jobId == assignment.jobId() && attempt >= assignment.attempt() && attempt <= components.lane.getAttempt();
     }
 }

@@ -19,13 +19,13 @@ final class CoordinatorLink {
     private final Transport transport;
     private final List<NodeEndpoint> coordinators;
     private final ReportSender heartbeats;
-    private final Supplier<WorkerReport> reportSupplier;
+    private final Supplier<List<Message>> reportSupplier;
     private @Nullable WorkerDirective newestDirective;
     private @Nullable String leaderName;
     private boolean isReportScheduled;
     private boolean isClosed;
 
-    CoordinatorLink(Environment environment, List<NodeEndpoint> coordinators, Supplier<WorkerReport> reportSupplier) {
+    CoordinatorLink(Environment environment, List<NodeEndpoint> coordinators, Supplier<List<Message>> reportSupplier) {
         this.loop = environment.getMainLoop();
         this.transport = environment.getTransport();
         this.coordinators = List.copyOf(coordinators);
@@ -107,7 +107,7 @@ final class CoordinatorLink {
     }
 
     void sendHeartbeat() {
-        heartbeats.sendReport(reportSupplier.get());
+        reportSupplier.get().forEach(heartbeats::sendReport);
     }
 
     void sendToAll(Message message) {
@@ -120,9 +120,9 @@ final class CoordinatorLink {
             return;
         }
         if (hasLeader()) {
-            sendToLeader(reportSupplier.get());
+            reportSupplier.get().forEach(this::sendToLeader);
         } else {
-            sendToAll(reportSupplier.get());
+            reportSupplier.get().forEach(this::sendToAll);
         }
     }
 }

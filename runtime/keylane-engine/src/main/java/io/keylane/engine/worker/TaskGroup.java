@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.protocol.runtime.Transport;
 import io.keylane.engine.replay.ParentFloorTransport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
@@ -19,7 +20,7 @@ final class TaskGroup {
     private final EventLoop loop;
     private final ReplicaReader reader;
 
-    TaskGroup(WorkerContext context, ControlMessage.Assignment assignment, int threadIndex, int taskCount) {
+    TaskGroup(WorkerContext context, ControlMessage.Assignment assignment, Transport transport, int threadIndex, int clientIndex, int taskCount) {
         EventLoop mainLoop = context.environment().getMainLoop();
         EventLoop threadLoop = context.taskLoops().get(threadIndex);
         mainMailbox = new Mailbox(threadLoop, mainLoop, () -> {});
@@ -27,11 +28,11 @@ final class TaskGroup {
         // A barrier that a trigger causes then does not wait for the rounds that are queued on the thread.
         taskMailbox = new Mailbox(mainLoop, threadLoop, mainMailbox::wakeConsumer);
         loop = new MailboxFirstLoop(threadLoop, taskMailbox);
-        var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), threadIndex);
+        var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), clientIndex);
         reader = new ReplicaReader(
                 new ClientContext(
                         loop,
-                        ParentFloorTransport.wrapTransport(context.environment().getTransport(), assignment),
+                        ParentFloorTransport.wrapTransport(transport, assignment),
                         client,
                         context.settings().client()),
                 Math.max(1, taskCount),

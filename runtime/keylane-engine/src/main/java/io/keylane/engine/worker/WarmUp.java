@@ -37,7 +37,7 @@ final class WarmUp {
         this.context = workerContext.createIsolatedContext(
                 environment, List.of((jobInstanceId, streamIndex) -> new DiscardingWriter()));
         this.attemptNumber = assignment.attempt();
-        this.attempt = new Attempt(context, assignment, 0, () -> {});
+        this.attempt = new Attempt(context, assignment, 0, new AttemptHost(() -> {}, frame -> {}));
         this.onFinished = onFinished;
         this.startNanos = environment.getMainLoop().getNanos();
         this.completed = assignment.parent();
@@ -85,7 +85,7 @@ final class WarmUp {
                 .forEach(acknowledgment -> completed = new CheckpointId(attemptNumber, acknowledgment.epoch()));
         attempt.applyDirective(
                 new ControlMessage.WorkerDirective(
-                        0, 0, attemptNumber, completed.epoch() + 1, completed, false, 0, "", 0, new int[0], false),
+                        0, 0, attemptNumber, completed.epoch() + 1, completed, false, 0, "", 0, new int[0], false, false),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

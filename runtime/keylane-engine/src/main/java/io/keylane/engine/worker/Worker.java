@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.chain.TaskFactory;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.Failure;
@@ -53,6 +54,11 @@ public final class Worker implements MessageHandler {
     private final WorkerTelemetry telemetry;
     private final HealthProbe health;
     private final OffsetReporter offsetReporter;
+ private final AttemptHost host;
+
+ /** Null without local recovery. */
+ private final @Nullable GuestLane guest;
+
     private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
     private @Nullable WarmUp warmUp;
@@ -84,6 +90,11 @@ public final class Worker implements MessageHandler {
             WorkerSettings settings,
             MeterRegistry registry,
             Consumer<String> onRefusal) {
+ this(environment, coordinators, job, null, settings, registry, onRefusal);
+ }
+
+ /** A second preparation of the job, {@code guestJob}, turns local recovery on. */
+ public Worker(Environment environment, List<NodeEndpoint> coordinators, PreparedJob job, @Nullable PreparedJob guestJob, WorkerSettings settings, MeterRegistry registry, Consumer<String> onRefusal) {
         List<TimedLoop> taskLoops = IntStream.range(0, Math.min(job.graphs().size(), settings.maxThreadCount()))
                 .mapToObj(threadIndex -> new TimedLoop(environment.createLoop("task-" + threadIndex)))
                 .toList();
@@ -96,7 +107,10 @@ public final class Worker implements MessageHandler {
                 settings,
                 registry);
         this.transport = environment.getTransport();
-        this.link = new CoordinatorLink(environment, coordinators, this::createReport);
+        this.link = new CoordinatorLink(environment, coordinators, this::createReports);
+ host = new AttemptHost(link::scheduleReport, this::handleExchangeMessage);
+ // All epochs of chained operators are aligned.
+ guest = guestJob == null || TaskFactory.countExchanges(job.graphs().get(0)) > 1 ? null : new GuestLane(context, guestJob);
         this.onRefusal = onRefusal;
         this.membership = new Membership(environment.getMainLoop(), settings.membership());
         registration = new ControlMessage.WorkerRegistration(
@@ -115,7 +129,7 @@ public final class Worker implements MessageHandler {
                 job.listSequentialSources(),
                 job.boundaries(),
                 job.getDestinationId(),
-                job.computeExchangeFingerprint());
+                job.computeExchangeFingerprint(), guest != null);
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
@@ -165,6 +179,7 @@ public final class Worker implements MessageHandler {
             offsetReporter.close();
             endAttempt();
             context.taskLoops().forEach(EventLoop::shutDown);
+ if (guest != null) { guest.close(); }
             if (discoveryLoop != null) {
                 discoveryLoop.shutDown();
             }
@@ -177,7 +192,7 @@ public final class Worker implements MessageHandler {
             return;
         }
         if (message instanceof StorageMessage response && attempt != null) {
-            attempt.router.handleStorageResponse(senderName, response);
+            forEachAttempt(lane -> lane.router.handleStorageResponse(senderName, response));
         } else if (message instanceof StorageMessage.ReadResponse response && warmUp != null) {
             warmUp.handleReadResponse(senderName, response);
         } else if (message instanceof ExchangeMessage exchangeMessage) {
@@ -191,8 +206,7 @@ public final class Worker implements MessageHandler {
         } else if (message instanceof ControlMessage.Dismissal dismissal
                 && dismissal.incarnation() == registration.incarnation()) {
             membership.finishLeaving();
-        } else if (message instanceof ControlMessage.PlacementUpdate update && attempt != null) {
-            attempt.router.updatePlacement(update.jobId(), update.placement());
+        } else if (message instanceof ControlMessage.PlacementUpdate update) { forEachAttempt(lane -> lane.router.updatePlacement(update.jobId(), update.placement()));
         } else if (message instanceof HealthMessage healthMessage) {
             health.handleMessage(healthMessage);
         } else if (message instanceof ControlMessage.RegistrationRequest) {
@@ -209,16 +223,13 @@ public final class Worker implements MessageHandler {
         if (link.handleDisconnect(nodeName)) {
             // The whole cluster may be shutting down.
             membership.finishLeaving();
-        } else if (attempt != null) {
-            attempt.router.handleDisconnect(nodeName);
+        } else { forEachAttempt(lane -> lane.router.handleDisconnect(nodeName));
         }
     }
 
     @Override
     public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
-        if (attempt != null) {
-            attempt.router.handleSessionReset(nodeName, trafficClass);
-        }
+        forEachAttempt(lane -> lane.router.handleSessionReset(nodeName, trafficClass));
     }
 
     /** The exchange repeats a frame only after a session reset, and would wait for this one for ever. */
@@ -233,10 +244,21 @@ public final class Worker implements MessageHandler {
     private void handleExchangeMessage(ExchangeMessage message) {
         if (message.sender().attempt() > lastAssignedAttempt) {
             earlyFrames.addLast(message);
-        } else if (attempt != null) {
-            attempt.router.handleExchangeMessage(message);
-        }
-    }
+        } else { forEachAttempt(lane -> lane.router.handleExchangeMessage(message)); } }
+
+ private void forEachAttempt(Consumer<Attempt> action) {
+ if (attempt != null) {
+ action.accept(attempt);
+ }
+ Attempt guestAttempt = findGuestAttempt();
+ if (guestAttempt != null) {
+ action.accept(guestAttempt);
+ }
+ }
+
+ private @Nullable Attempt findGuestAttempt() {
+ return guest == null ? null : guest.findAttempt();
+ }
 
     private void handleDirective(String senderName, ControlMessage.WorkerDirective directive) {
         ControlMessage.WorkerDirective newest = link.recordDirective(senderName, directive);
@@ -257,11 +279,12 @@ public final class Worker implements MessageHandler {
         if (directive.attempt() > highestKnownAttempt) {
             highestKnownAttempt = directive.attempt();
             earlyFrames.removeIf(frame -> frame.sender().attempt() < highestKnownAttempt);
-            endAttempt();
+ if (!directive.keepsTasks()) { endAttempt(); }
             link.scheduleReport();
         } else if (attempt != null && directive.attempt() == lastAssignedAttempt) {
             attempt.applyDirective(directive, newest.isStopping());
             offsetReporter.reportPositions(attempt.takeCompletedPositions(), newest.isStopping());
+ if (guest != null) { guest.applyDirective(directive, newest.isStopping()); }
         }
     }
 
@@ -273,23 +296,32 @@ public final class Worker implements MessageHandler {
         highestKnownAttempt = assignment.attempt();
         jobInstanceId = assignment.jobInstanceId();
         registration = registration.withAssignment();
-        endAttempt();
-        int workerIndex = findWorkerIndex(assignment);
+        if (attempt != null && attempt.tryContinue(assignment)) {
+ LOG.info("Continuing in attempt {}", assignment.attempt());
+ startDiscovery(assignment);
+ } else {
+ endAttempt();
+        int workerIndex = findStartedLane(assignment, false);
         if (workerIndex < 0) {
             LOG.info("Standing by during attempt {}", assignment.attempt());
         } else {
             startAttempt(assignment, workerIndex);
         }
+ }
+ if (guest != null) {
+ guest.applyAssignment(assignment, findStartedLane(assignment, true), host);
+ }
         List<ExchangeMessage> frames = List.copyOf(earlyFrames);
         earlyFrames.clear();
         frames.forEach(this::handleExchangeMessage);
         link.scheduleReport();
     }
 
-    private int findWorkerIndex(ControlMessage.Assignment assignment) {
+    /** Returns the index of the lane that {@code assignment} starts in this process, or -1. */
+ private int findStartedLane(ControlMessage.Assignment assignment, boolean isGuest) {
         for (int workerIndex = 0; workerIndex < assignment.workers().size(); workerIndex++) {
             ControlMessage.AssignedWorker worker = assignment.workers().get(workerIndex);
-            if (worker.incarnation() == registration.incarnation()
+            if (worker.incarnation() == registration.incarnation() && assignment.isGuest(workerIndex) == isGuest && assignment.getStartAttempt(workerIndex) == assignment.attempt()
                     && worker.endpoint().name().equals(registration.endpoint().name())) {
                 return workerIndex;
             }
@@ -303,7 +335,7 @@ public final class Worker implements MessageHandler {
                 assignment.attempt(),
                 assignment.parent(),
                 assignment.workers().get(workerIndex).tasks());
-        Attempt newAttempt = new Attempt(context, assignment, workerIndex, link::scheduleReport);
+        Attempt newAttempt = new Attempt(context, assignment, workerIndex, host);
         attempt = newAttempt;
         health.discardSpeedTest();
         membership.markWarm();
@@ -317,7 +349,12 @@ public final class Worker implements MessageHandler {
         if (closingTaskCount == 0) {
             newAttempt.startTasks();
         }
-        discovery = new PartitionDiscovery(context, getDiscoveryLoop(), assignment, workerIndex == 0);
+        startDiscovery(assignment);
+ }
+
+ private void startDiscovery(ControlMessage.Assignment assignment) {
+ if (discovery != null) { discovery.close(); }
+ discovery = new PartitionDiscovery(context, getDiscoveryLoop(), assignment, assignment.workers().get(0).incarnation() == registration.incarnation());
         discovery.start();
     }
 
@@ -331,7 +368,7 @@ public final class Worker implements MessageHandler {
                 && warmUp == null
                 && closingTaskCount == 0
                 && assignment.attempt() == highestKnownAttempt
-                && findWorkerIndex(assignment) == 0) {
+                && findStartedLane(assignment, false) == 0) {
             warmUp = new WarmUp(context, assignment, registration.incarnation() + warmUpCount++, () -> {
                 membership.markWarm();
                 endAttempt();
@@ -342,6 +379,7 @@ public final class Worker implements MessageHandler {
     }
 
     private void endAttempt() {
+ if (guest != null) { guest.endAttempt(); }
         if (warmUp != null) {
             closingTaskCount += warmUp.close(this::handleTaskClosed);
             warmUp = null;
@@ -365,7 +403,8 @@ public final class Worker implements MessageHandler {
 
     /** No thread can be ended from outside, and no later attempt starts before the tasks have closed. */
     private void exitIfTaskIsBlocked() {
-        closingNanos += closingTaskCount > 0 ? context.settings().reportIntervalNanos() : 0;
+        boolean isClosing = closingTaskCount > 0 || (guest != null && guest.hasClosingTask());
+ closingNanos = isClosing ? closingNanos + context.settings().reportIntervalNanos() : 0;
         if (closingNanos >= CLOSE_TIMEOUT.toNanos()) {
             close();
             onRefusal.accept(
@@ -400,7 +439,12 @@ public final class Worker implements MessageHandler {
         }
     }
 
-    private ControlMessage.WorkerReport createReport() {
+    private List<Message> createReports() {
+ Attempt guestAttempt = findGuestAttempt();
+ return guestAttempt == null ? List.of(createReport()) : List.of(createReport(), new ControlMessage.GuestReport(guestAttempt.reporter.createReport(registration.jobName(), registration.incarnation(), membership.getPhase())));
+ }
+
+ private ControlMessage.WorkerReport createReport() {
         String jobName = registration.jobName();
         return attempt != null
                 ? attempt.reporter.createReport(jobName, registration.incarnation(), membership.getPhase())

@@ -108,4 +108,8 @@ public record WorkerSettings(
                 discoveryIntervalNanos,
                 byteCount);
     }
+
+public WorkerSettings withTaskLimits(TaskLimits newTaskLimits) {
+ return new WorkerSettings(newTaskLimits, client, exchange, publisher, membership, reportIntervalNanos, maxThreadCount, maxEffectBytes, discoveryIntervalNanos, heapBytes);
+}
 }

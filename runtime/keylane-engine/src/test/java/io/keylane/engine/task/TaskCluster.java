@@ -264,6 +264,6 @@ final class TaskCluster {
                                 source -> source, source -> new AlignmentPlan(List.of(), true, MergeProgress.INITIAL))),
                 false,
                 null,
-                null);
+                null, null);
     }
 }

@@ -44,6 +44,6 @@ public final class TestAssignments {
                 Map.of(),
                 false,
                 null,
-                null);
+                null, null);
     }
 }

@@ -1,5 +1,6 @@
 package io.keylane.protocol.message;
 
+import io.keylane.protocol.LaneTable;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.protocol.AlignmentPlan;
@@ -55,6 +56,7 @@ public sealed interface ControlMessage extends Message {
      * @param boundaries by source, its planned additions of partitions, ascending
      * @param destinationId identifies the system that the sinks have reached, or is empty
      * @param exchangeFingerprint equal on workers that can read each other's exchanged records
+     * @param hasLocalRecovery whether the process can continue its lane and run a guest; see {@link LaneTable}
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -72,7 +74,7 @@ public sealed interface ControlMessage extends Message {
             List<String> sequentialSources,
             Map<String, List<PartitionBoundary>> boundaries,
             String destinationId,
-            String exchangeFingerprint)
+            String exchangeFingerprint, boolean hasLocalRecovery)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -115,8 +117,7 @@ public sealed interface ControlMessage extends Message {
                     hasHadAssignment,
                     sequentialSources,
                     newBoundaries,
-                    destinationId,
-                    exchangeFingerprint);
+                    destinationId, exchangeFingerprint, hasLocalRecovery);
         }
 
         public WorkerRegistration withAssignment() {
@@ -135,8 +136,7 @@ public sealed interface ControlMessage extends Message {
                     true,
                     sequentialSources,
                     boundaries,
-                    destinationId,
-                    exchangeFingerprint);
+                    destinationId, exchangeFingerprint, hasLocalRecovery);
         }
     }
 
@@ -200,7 +200,11 @@ public sealed interface ControlMessage extends Message {
             EpochSummary summary,
             int[] cursorLags,
             long[] replayPositions) {
-        public WorkerEpoch toWorkerEpoch() {
+        public EpochAcknowledgment withPlacementVersion(int version) {
+ return new EpochAcknowledgment(epoch, version, positions, taskWatermarks, summary, cursorLags, replayPositions);
+ }
+
+ public WorkerEpoch toWorkerEpoch() {
             return new WorkerEpoch(epoch, cursorLags);
         }
     }
@@ -244,7 +248,10 @@ public sealed interface ControlMessage extends Message {
             Map<String, AlignmentReport> alignments)
             implements ControlMessage {}
 
-    /** Sent to the leader each second, for display only. */
+    /** Follows each report of a worker that runs a second lane. */
+ record GuestReport(WorkerReport report) implements ControlMessage {}
+
+ /** Sent to the leader each second, for display only. */
     record WorkerStatistics(
             String jobName,
             List<GraphVertex> graph,
@@ -292,15 +299,16 @@ public sealed interface ControlMessage extends Message {
      * @param publishedEpoch the epoch through which all output is known to be visible
      * @param streams for each stream of the parent's attempt; empty if unknown
      * @param discardedInstanceIds those of the cluster's last imports that were discarded, whose markers continue nothing
+     * @param firstAttempt the streams may have progress of this attempt, which the parent's continues; or 0
      */
     record Takeover(
             int streamCount,
             List<int[]> outboxShards,
             long publishedEpoch,
             List<StreamPosition> streams,
-            List<String> discardedInstanceIds) {
+            List<String> discardedInstanceIds, int firstAttempt) {
         public Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch, List<StreamPosition> streams) {
-            this(streamCount, outboxShards, publishedEpoch, streams, List.of());
+            this(streamCount, outboxShards, publishedEpoch, streams, List.of(), 0);
         }
     }
 
@@ -315,6 +323,7 @@ public sealed interface ControlMessage extends Message {
      * @param isElastic whether each worker may commit its epochs without the others
      * @param parentVector null if the last checkpoint is aligned. Otherwise {@code parent} follows its highest epoch, and is not committed
      * @param replay null if no record waits in the exchange log
+     * @param lanes null without local recovery
      */
     record Assignment(
             int jobId,
@@ -335,8 +344,20 @@ public sealed interface ControlMessage extends Message {
             Map<String, AlignmentPlan> alignments,
             boolean isElastic,
             @Nullable EpochVector parentVector,
-            @Nullable LogReplay replay)
-            implements ControlMessage {
+            @Nullable LogReplay replay, @Nullable LaneTable lanes) implements ControlMessage {
+ public boolean isContinuation() {
+ return lanes != null && lanes.movedAcknowledgment() != null;
+ }
+
+ public boolean isGuest(int workerIndex) {
+ return lanes != null && lanes.getLane(workerIndex).isGuest();
+ }
+
+ /** Returns the attempt that has started the tasks of one worker index. */
+ public int getStartAttempt(int workerIndex) {
+ return lanes == null ? attempt : lanes.getLane(workerIndex).startAttempt();
+ }
+
         public AlignmentPlan getAlignment(String source) {
             return alignments.getOrDefault(source, AlignmentPlan.NONE);
         }
@@ -371,16 +392,14 @@ public sealed interface ControlMessage extends Message {
                             takeover.streamCount,
                             takeover.outboxShards,
                             takeover.publishedEpoch,
-                            takeover.streams,
-                            instanceIds),
+                            takeover.streams, instanceIds, takeover.firstAttempt),
                     eventTime,
                     sinkPartitionCounts,
                     skippedRecords,
                     formerPartitionCounts,
                     alignments,
                     isElastic,
-                    parentVector,
-                    replay);
+                    parentVector, replay, lanes);
         }
     }
 
@@ -400,6 +419,7 @@ public sealed interface ControlMessage extends Message {
      * @param alignedEpoch workers align their open epochs up to this one
      * @param workerLeads by worker, its committed epochs after {@code completed}; empty if the checkpoint is aligned
      * @param isReplaying whether records wait in the exchange log of an earlier attempt, so that sources must not run
+     * @param keepsTasks whether the receiver continues its tasks of the previous attempt, once it has the assignment
      */
     record WorkerDirective(
             long term,
@@ -412,7 +432,7 @@ public sealed interface ControlMessage extends Message {
             String jobInstanceId,
             long alignedEpoch,
             int[] workerLeads,
-            boolean isReplaying)
+            boolean isReplaying, boolean keepsTasks)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);

@@ -12,7 +12,7 @@ public sealed interface ExchangeMessage extends Message {
         return TrafficClass.EXCHANGE;
     }
 
-    /** Identifies a worker by its index in the assignment of an attempt, and one exchange of a chained job. */
+    /** Identifies a worker by its index in the assignment of an attempt, and one exchange of a chained job. {@code attempt} has started the later end of the stream. */
     record Sender(int jobId, int attempt, int workerIndex, int exchangeIndex) {}
 
     /** Serialized keyed records of one epoch for one task. {@code flowIndex} names the source whose credit they use. */
@@ -56,7 +56,8 @@ public sealed interface ExchangeMessage extends Message {
      * Carries the element with index {@code sequenceNumber}, counted from 0.
      *
      * @param receivedFrameCount the frames that the sender has received from the receiver of this one
+     * @param committedCursor the receiver's last epoch whose records the sender has committed; 0 if all epochs are aligned
      */
-    record Frame(Sender sender, long receivedFrameCount, long sequenceNumber, StreamElement element)
+    record Frame(Sender sender, long receivedFrameCount, long sequenceNumber, StreamElement element, int receiverIndex, long committedCursor)
             implements ExchangeMessage {}
 }

@@ -1,5 +1,7 @@
 package io.keylane.simulation.check;
 
+import java.util.Set;
+import java.util.HashSet;
 import static io.keylane.engine.model.PromiseViolation.Promise.P2;
 import static io.keylane.engine.model.PromiseViolation.Promise.P3;
 
@@ -48,6 +50,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     private final Map<ShardCheckpoint, JobModel.ShardState> expectedStates = new HashMap<>();
     private CheckpointId completed = CheckpointId.INITIAL;
     private int unalignedRecoveryCount;
+ private final Set<Integer> committedContinuations = new HashSet<>();
     private final Map<Integer, Runnable> erasuresByAttempt = new HashMap<>();
 
     /** The last epoch of the restore that has created the job, or -1. The model has no state for these epochs. */
@@ -104,7 +107,10 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                 && !revision.getCompleted().equals(completed)) {
             checkRecovery(job.recoveryPoint(), revision.recoveryPoint());
         }
-        job = revision;
+        if (revision.attempt().isContinuation() && revision.hasAttemptCompletedCheckpoint()) {
+ committedContinuations.add(revision.attempt().number());
+ }
+ job = revision;
 
         if (model == null && !revision.attempt().workers().isEmpty()) {
             model = new JobModel(
@@ -191,7 +197,10 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         return unalignedRecoveryCount;
     }
 
-    public RestartChecker getRestarts() {
+    /** Returns the moves of a lane that a checkpoint has followed. */
+ public int getMoveCount() { return committedContinuations.size(); }
+
+ public RestartChecker getRestarts() {
         return restarts;
     }
 

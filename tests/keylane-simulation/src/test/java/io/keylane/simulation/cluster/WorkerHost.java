@@ -52,12 +52,7 @@ public final class WorkerHost extends Host {
         worker = new Worker(
                 isReplayTool ? new ReplayToolEnvironment(node) : node,
                 TestCluster.COORDINATOR_ENDPOINTS,
-                PreparedJob.prepareJob(
-                                job.createProgram(
-                                        () -> worker.getPhase() == WorkerPhase.COLD, () -> isDestinationReachable),
-                                List.of("version-" + job.version),
-                                configuration.tasksPerWorker())
-                        .withName(job.name),
+                prepareJob(), cluster.hasLocalRecovery ? prepareJob() : null,
                 configuration.worker(),
                 meters,
                 this::handleRefusal);
@@ -123,4 +118,13 @@ public final class WorkerHost extends Host {
         isRefused = true;
         cluster.getSimulation().schedule(RESTART_DELAY.toNanos(), this::start);
     }
+
+private PreparedJob prepareJob() {
+ return PreparedJob.prepareJob(
+                                job.createProgram(
+                                        () -> worker.getPhase() == WorkerPhase.COLD, () -> isDestinationReachable),
+                                List.of("version-" + job.version),
+                                cluster.getConfiguration().tasksPerWorker())
+                        .withName(job.name);
+}
 }

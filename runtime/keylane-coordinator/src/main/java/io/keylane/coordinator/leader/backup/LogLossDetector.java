@@ -58,14 +58,14 @@ public final class LogLossDetector {
     }
 
     private static long findPublishableEpoch(WorkerReport report, JobRecord job) {
-        if (job.recoveryPoint().isAligned() || report.attempt() != job.attempt().number()) {
+        if (!job.hasAttemptCompletedCheckpoint() || report.attempt() != job.attempt().number()) {
             return job.recoveryPoint().getAttemptParent().epoch();
         }
         List<AssignedWorker> workers = job.attempt().workers();
         return IntStream.range(0, workers.size())
                 .filter(index -> workers.get(index).incarnation() == report.incarnation())
                 .mapToLong(job::getWorkerEpoch)
-                .findFirst()
+                .max()
                 .orElse(job.getAttemptEpoch());
     }
 }

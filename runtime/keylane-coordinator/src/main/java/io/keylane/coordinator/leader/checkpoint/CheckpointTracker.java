@@ -63,7 +63,10 @@ public final class CheckpointTracker {
     /** For this long, the workers of an elastic attempt get triggers although one of them commits none. */
     private static final Duration MAX_LEAD = Duration.ofSeconds(2);
 
-    private final LeaderContext context;
+    /** Likewise with local recovery. It covers the longest failure timeout. */
+ private static final Duration MAX_LANE_LEAD = Duration.ofSeconds(4);
+
+ private final LeaderContext context;
     private final EventLoop loop;
     private final CoordinatorSettings.Checkpoints settings;
     private final int attempt;
@@ -87,7 +90,20 @@ public final class CheckpointTracker {
         this.workers = job.attempt().workers().stream().map(WorkerProgress::new).toList();
         this.triggeredEpoch = job.decidedEpoch();
         this.lastTriggerNanos = loop.getNanos() - settings.interval().toNanos();
-    }
+ if (job.attempt().isContinuation()) {
+ List<StreamPosition> streams = job.recoveryPoint().streams();
+ IntStream.range(0, streams.size()).forEach(index -> workers.get(index).stream = streams.get(index));
+ }
+ }
+
+ /** Returns the acknowledgment that the last checkpoint has of one worker, or null if only an earlier leader has received it. */
+ public @Nullable EpochAcknowledgment findCommittedAcknowledgment(JobRecord job, int workerIndex) {
+ return workers.get(workerIndex).acknowledgments.get(job.getWorkerEpoch(workerIndex));
+ }
+
+ public boolean areTakeoversComplete() {
+ return workers.stream().allMatch(worker -> worker.isTakeoverComplete);
+ }
 
     public int getAttempt() {
         return attempt;
@@ -211,7 +227,7 @@ public final class CheckpointTracker {
     /** Returns the committed epoch from which the open epochs are counted. */
     private long findLeadingEpoch(JobRecord job) {
         boolean mayLead = job.permitsPartialCheckpoint()
-                && !context.clock.hasElapsed(getTrigger(job.decidedEpoch() + 1).observedNanos(), MAX_LEAD);
+                && !context.clock.hasElapsed(getTrigger(job.decidedEpoch() + 1).observedNanos(), job.attempt().lanes() == null ? MAX_LEAD : MAX_LANE_LEAD);
         return mayLead ? job.recoveryPoint().getHighestCommit().epoch() : job.getAttemptEpoch();
     }
 
@@ -225,9 +241,9 @@ public final class CheckpointTracker {
 
     /** Returns the commit of the highest acknowledged epochs, or null. */
     public @Nullable CompleteCheckpoint findCompletion(JobRecord job, boolean needsPin, boolean mayBePartial) {
-        if (workers.isEmpty()
-                || !workers.stream().allMatch(worker -> worker.isTakeoverComplete)
-                || isReplayOutputPending(job)) {
+        // A continuation keeps all streams, so a later takeover could still publish what this one has not.
+ boolean isTakeoverPending = !areTakeoversComplete() && !job.attempt().isContinuation();
+ if (workers.isEmpty() || isTakeoverPending || isReplayOutputPending(job)) {
             return null;
         }
         long epoch = workers.stream()
@@ -282,8 +298,7 @@ public final class CheckpointTracker {
                 new CheckpointId(attempt, epoch),
                 positions,
                 taskWatermarks,
-                placementVersion,
-                getPublishedEpoch(),
+                placementVersion, getPublishedEpoch(job),
                 needsPin && isAligned && !job.isReplaying(),
                 trigger.epochMillis(),
                 context.environment.getEpochMillis(),
@@ -369,10 +384,10 @@ public final class CheckpointTracker {
     }
 
     private long findLowestEpoch(JobRecord job, ToLongFunction<WorkerProgress> getEpoch) {
-        boolean isTakeoverComplete = workers.stream().allMatch(worker -> worker.isTakeoverComplete);
+        
         return Math.max(
                 job.recoveryPoint().publishedEpoch(),
-                isTakeoverComplete ? workers.stream().mapToLong(getEpoch).min().orElse(0) : 0);
+                areTakeoversComplete() ? workers.stream().mapToLong(getEpoch).min().orElse(0) : 0);
     }
 
     private long getPublishedEpoch() {

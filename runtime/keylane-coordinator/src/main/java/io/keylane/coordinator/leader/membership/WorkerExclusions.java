@@ -71,7 +71,11 @@ public final class WorkerExclusions {
         laggingWorkers = workerNames;
     }
 
-    /** Returns the speed of each worker that has reported a sample, by name. */
+    public boolean isLagging(String workerName) {
+ return laggingWorkers.contains(workerName);
+ }
+
+ /** Returns the speed of each worker that has reported a sample, by name. */
     public Map<String, Double> computeSpeeds() {
         Map<String, Double> speeds = new HashMap<>();
         for (WorkerSession session : workers.getAdmitted()) {

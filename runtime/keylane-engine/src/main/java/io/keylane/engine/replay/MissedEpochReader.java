@@ -1,0 +1,72 @@
+package io.keylane.engine.replay;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.stateclient.PageReader;
+import java.util.function.Consumer;
+import java.util.Objects;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.engine.epoch.OutboxCodec;
+import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import java.util.Map;
+import io.keylane.protocol.message.StorageMessage;
+import java.util.ArrayList;
+import io.keylane.protocol.EpochVector;
+import java.util.List;
+import java.util.HashMap;
+/**
+ * Reads from the exchange log the committed epochs of a moved lane whose frames have not reached one receiver.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class MissedEpochReader {
+    private final ControlMessage.Assignment assignment;
+    private final int receiverIndex;
+    private final PageReader reader;
+    private final Map<Long, List<RecordChunk>> chunksByEpoch = new HashMap<>();
+
+    private int unfinishedLogCount;
+
+    public MissedEpochReader(ControlMessage.Assignment assignment, int receiverIndex, PageReader reader) {
+        this.assignment = assignment;
+        this.receiverIndex = receiverIndex;
+        this.reader = reader;
+    }
+
+    /** {@code onFinished} receives the chunks by epoch; at once, if the sender has committed nothing after {@code afterEpoch}. */
+    public void readEpochs(int senderIndex, long afterEpoch, Consumer<Map<Long, List<RecordChunk>>> onFinished) {
+        EpochVector vector = Objects.requireNonNull(assignment.parentVector());
+        if (afterEpoch >= vector.getWorkerEpoch(senderIndex)) {
+            onFinished.accept(chunksByEpoch);
+            return;
+        }
+        int[] shards = vector.logShards().get(senderIndex);
+        unfinishedLogCount = shards.length;
+        for (int shard : shards) {
+            readLog(shard, afterEpoch, onFinished);
+        }
+    }
+
+    private void readLog(int shard, long afterEpoch, Consumer<Map<Long, List<RecordChunk>>> onFinished) {
+        CheckpointId last = assignment.getShardParent(shard);
+        reader.readOutboxes(shard, afterEpoch, last, page -> {
+            page.outboxes().forEach(this::addEpoch);
+            if (page.throughEpoch() < last.epoch()) {
+                readLog(shard, page.throughEpoch(), onFinished);
+            } else if (--unfinishedLogCount == 0) {
+                onFinished.accept(chunksByEpoch);
+            }
+        });
+    }
+
+    private void addEpoch(StorageMessage.Outbox outbox) {
+        int[] owners = assignment.keyGroupOwners();
+        for (ExchangeLog.LoggedChunk chunk : ExchangeLog.readChunks(OutboxCodec.decodeExchangeLog(outbox.bytes()))) {
+            if (chunk.receiverIndex() == receiverIndex) {
+                List<LoggedRecord> records = LoggedRecord.splitChunk(chunk.records(), chunk.flowIndex());
+                int task = owners[records.get(0).keyHash() % owners.length];
+                chunksByEpoch.computeIfAbsent(outbox.epoch(), unused -> new ArrayList<>())
+                        .add(new RecordChunk(task, outbox.epoch(), chunk.records(), records.size(), chunk.flowIndex()));
+            }
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package io.keylane.engine.worker;
+
+import java.util.function.Consumer;
+import io.keylane.protocol.message.ExchangeMessage;
+/**
+ * The calls of an {@link Attempt} to its worker.
+ *
+ * @param localReceiver receives the frames for the worker's other lane
+ */
+record AttemptHost(Runnable onReportChanged, Consumer<ExchangeMessage> localReceiver) {}
