@@ -39,13 +39,13 @@ public final class CheckpointTimeline {
         workerCount = attemptWorkerCount;
     }
 
-    /** Returns whether the times of all workers are now known. */
+    /** Returns whether the times of all workers are now known. Those of a worker that commits by itself may precede the commit. */
     boolean addTimes(String workerName, EpochTimes times) {
-        if (checkpoint == null || !acknowledgmentNanosByWorker.containsKey(workerName)) {
+        if (!acknowledgmentNanosByWorker.containsKey(workerName)) {
             return false;
         }
         timesByWorker.put(workerName, times);
-        return timesByWorker.size() == workerCount;
+        return checkpoint != null && timesByWorker.size() == workerCount;
     }
 
     public CheckpointId getCheckpoint() {
