@@ -2,15 +2,12 @@ package io.keylane.engine.exchange;
 
 import java.util.Arrays;
 import java.util.Objects;
-import io.keylane.engine.replay.MissedEpochReader;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.runtime.Transport;
 import java.util.HashMap;
 import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.PendingBytes;
-import io.keylane.engine.replay.ExchangeReplay;
-import io.keylane.engine.replay.ReplayTarget;
 import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -77,7 +74,8 @@ public final class Exchange implements ReplayTarget {
 
     private EventLoop.@Nullable ScheduledAction flushTimer;
     private @Nullable AdmissionTokenRing ring;
-    private @Nullable ExchangeReplay replay;
+    private Runnable onGrant = () -> {};
+ private Runnable onBarrier = () -> {};
     private boolean isReplaying;
     private boolean isDueFlushScheduled;
     private boolean isClosed;
@@ -159,9 +157,8 @@ public final class Exchange implements ReplayTarget {
         }
     }
 
-    /** Lets {@code newReplay} send records from the exchange log of an earlier attempt. It must precede the tasks' output. */
-    public void connectReplay(ExchangeReplay newReplay) {
-        replay = newReplay;
+    /** Lets a replay send records from the exchange log of an earlier attempt. It must precede the tasks' output. */
+    public void connectReplay(Runnable grantListener, Runnable barrierListener) { onGrant = grantListener; onBarrier = barrierListener;
         isReplaying = true;
     }
 
@@ -211,7 +208,7 @@ public final class Exchange implements ReplayTarget {
  * Continues both directions with the new process of the lane that {@code continuation} moves. The committed epochs must be those of its
  * parent. Returns false if a local epoch depends on records that the lane has not committed.
  */
- public boolean tryReplacePeer(ControlMessage.Assignment continuation, MissedEpochReader reader) {
+ public boolean tryReplacePeer(ControlMessage.Assignment continuation, LoggedEpochs reader) {
  ExchangeInbox epochs = Objects.requireNonNull(inbox);
  int peerIndex = Objects.requireNonNull(continuation.lanes()).findMovedIndex();
  long intactEpoch = epochs.getIntactEpoch(peerIndex);
@@ -328,9 +325,7 @@ public final class Exchange implements ReplayTarget {
         }
         element.chunks().forEach(chunk -> credit.recordReceivedChunk(senderIndex, chunk));
         credit.applyGrants(senderIndex, element.grants());
-        if (replay != null) {
-            replay.scheduleRecords();
-        }
+        onGrant.run();
         if (inbox == null) {
             delivery.deliverElement(senderIndex, element);
             return;
@@ -414,9 +409,7 @@ public final class Exchange implements ReplayTarget {
             if (inbox != null) {
                 commitWait.recordBarrier(epoch);
             }
-            if (replay != null) {
-                replay.recordBarrier();
-            }
+            onBarrier.run();
             flushBuffers(true);
             sentEpochBytes = 0;
         }

@@ -1,5 +1,6 @@
 package io.keylane.engine.replay;
 
+import io.keylane.engine.exchange.ReplayTarget;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.flow.AdmissionTokenRing;

@@ -1,5 +1,6 @@
 package io.keylane.engine.replay;
 
+import io.keylane.engine.exchange.LoggedEpochs;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.stateclient.PageReader;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ import java.util.HashMap;
  *
  * <p>Thread ownership: the main loop.
  */
-public final class MissedEpochReader {
+public final class MissedEpochReader implements LoggedEpochs {
     private final ControlMessage.Assignment assignment;
     private final int receiverIndex;
     private final PageReader reader;
@@ -32,7 +33,7 @@ public final class MissedEpochReader {
         this.reader = reader;
     }
 
-    /** {@code onFinished} receives the chunks by epoch; at once, if the sender has committed nothing after {@code afterEpoch}. */
+    @Override
     public void readEpochs(int senderIndex, long afterEpoch, Consumer<Map<Long, List<RecordChunk>>> onFinished) {
         EpochVector vector = Objects.requireNonNull(assignment.parentVector());
         if (afterEpoch >= vector.getWorkerEpoch(senderIndex)) {

@@ -154,7 +154,7 @@ final class AttemptComponents {
                     largeRecords.getTokenRing(),
                     exchanges.get(0),
                     onReplaySent);
-            exchanges.get(0).connectReplay(replay);
+            exchanges.get(0).connectReplay(replay::scheduleRecords, replay::recordBarrier);
         }
         collector = new EpochCollector(
                 tasks.size(),

@@ -71,4 +71,7 @@ abstract class ForwardingEnvironment implements Environment, Transport {
     public long getEpochMillis() {
         return environment.getEpochMillis();
     }
+
+@Override
+ public boolean isLoopbackOnly() { return environment.getTransport().isLoopbackOnly(); }
 }

@@ -263,7 +263,7 @@ class PublisherTest {
         var imported = new CheckpointId(1, 1);
         String restoreId = new UUID(0, 1).toString();
         new OutputSuccession(destination, "instance", imported, 0).findRepeatedOutput(restoreId, true);
-        var takeover = new ControlMessage.Takeover(1, List.of(), 1, List.of(), List.of(restoreId));
+        var takeover = new ControlMessage.Takeover(1, List.of(), 1, List.of(), List.of(restoreId), 0);
         Publisher publisher =
                 createPublisher(TestAssignments.createAssignment(3, imported, 1, 2, takeover), 0, destination);
         publisher.start();
@@ -596,7 +596,7 @@ class PublisherTest {
     private ControlMessage.Assignment createAssignment(
             int attempt, CheckpointId parent, int workerCount, long publishedEpoch) {
         var takeover = new ControlMessage.Takeover(
-                STREAM_COUNT, attempt == 1 ? List.of() : OUTBOX_SHARDS, publishedEpoch, streamPositions, discardedIds);
+                STREAM_COUNT, attempt == 1 ? List.of() : OUTBOX_SHARDS, publishedEpoch, streamPositions, discardedIds, 0);
         return TestAssignments.createAssignment(attempt, parent, workerCount, 2, takeover);
     }
 

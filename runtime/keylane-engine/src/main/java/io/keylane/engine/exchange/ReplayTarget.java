@@ -1,4 +1,4 @@
-package io.keylane.engine.replay;
+package io.keylane.engine.exchange;
 
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import java.util.List;
