@@ -125,7 +125,8 @@ final class ScriptedWorker implements MessageHandler {
                 List.of(),
                 boundaries,
                 destinationId,
-                "exchange", false);
+                "exchange",
+                false);
     }
 
     @Override

@@ -1,11 +1,12 @@
 package io.keylane.protocol;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The lanes of an attempt with local recovery. A <b>lane</b> is the tasks, epochs and output stream of one worker index. A
  * <b>continuation</b> is an attempt that moves one lane to another process, while all other lanes keep running.
@@ -13,7 +14,8 @@ import java.util.List;
  * @param firstAttempt the last attempt that has started all lanes
  * @param movedAcknowledgment the last committed one of the lane that this attempt moves; null unless it is a continuation
  */
-public record LaneTable(int firstAttempt, List<Lane> lanes, @Nullable EpochAcknowledgment movedAcknowledgment) {
+public record LaneTable(
+        int firstAttempt, List<Lane> lanes, @Nullable EpochAcknowledgment movedAcknowledgment) {
     /**
      * One lane in its current process.
      *

@@ -108,12 +108,17 @@ public final class WorkerConfiguration {
             "Whether a slow read is repeated on another replica. Turn it off only to measure what it gains.",
             SettingParsers::parseBoolean);
     /**
- * It removes the gap of all other keys after the loss of a worker. It is off, because one survivor then runs twice its tasks, and because it has
- * not passed the long fault tests. Turn it on if workers use under half of their cores and heap; see journal/local-recovery.md.
- */
- public static final Setting<Boolean> LOCAL_RECOVERY = new Setting<>("worker.local-recovery", "false", "Whether the tasks of a lost or excluded worker move to one other worker while all others continue." + " It is experimental, and needs elastic checkpoints and this setting on all workers.", SettingParsers::parseBoolean);
+     * It removes the gap of all other keys after the loss of a worker. It is off, because one survivor then runs twice its tasks, and because it has
+     * not passed the long fault tests. Turn it on if workers use under half of their cores and heap; see journal/local-recovery.md.
+     */
+    public static final Setting<Boolean> LOCAL_RECOVERY = new Setting<>(
+            "worker.local-recovery",
+            "false",
+            "Whether the tasks of a lost or excluded worker move to one other worker while all others continue."
+                    + " It is experimental, and needs elastic checkpoints and this setting on all workers.",
+            SettingParsers::parseBoolean);
 
- public static final Setting<Duration> BATCH_DELAY = new Setting<>(
+    public static final Setting<Duration> BATCH_DELAY = new Setting<>(
             "worker.batch-delay",
             DEFAULT_LIMITS.batchDelayNanos() / 1000 + "us",
             "The shortest time between two reads of a source that had run empty. A longer one saves CPU and adds latency.",
@@ -153,7 +158,9 @@ public final class WorkerConfiguration {
             OUTPUT_BUFFER,
             TIMER_RATE,
             MAX_READS_IN_FLIGHT,
-            HEDGING, LOCAL_RECOVERY, BATCH_DELAY,
+            HEDGING,
+            LOCAL_RECOVERY,
+            BATCH_DELAY,
             MAX_DRAIN_TIME,
             PREFETCH,
             PREFETCH_WINDOW);

@@ -1,6 +1,5 @@
 package io.keylane.worker;
 
-import org.jspecify.annotations.Nullable;
 import io.keylane.api.Job;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.engine.keyed.RedactedException;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,11 +51,13 @@ public final class WorkerRole implements NodeRole {
         WorkerSettings settings = WorkerConfiguration.createWorkerSettings(context.getConfiguration());
         PreparedJob job = prepareJob(context.getConfiguration());
         job.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
-        PreparedJob guestJob = context.getConfiguration().get(WorkerConfiguration.LOCAL_RECOVERY) ? prepareJob(context.getConfiguration()) : null;
- if (guestJob != null) {
- guestJob.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
- }
- EventLoop mainLoop = context.getEnvironment().getMainLoop();
+        PreparedJob guestJob = context.getConfiguration().get(WorkerConfiguration.LOCAL_RECOVERY)
+                ? prepareJob(context.getConfiguration())
+                : null;
+        if (guestJob != null) {
+            guestJob.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
+        }
+        EventLoop mainLoop = context.getEnvironment().getMainLoop();
         Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, guestJob, settings), mainLoop)
                 .join();
         context.addReadinessCheck(() -> worker.isReady()
@@ -117,11 +119,13 @@ public final class WorkerRole implements NodeRole {
         }
     }
 
-    private static Worker startWorker(NodeContext context, PreparedJob job, @Nullable PreparedJob guestJob, WorkerSettings settings) {
+    private static Worker startWorker(
+            NodeContext context, PreparedJob job, @Nullable PreparedJob guestJob, WorkerSettings settings) {
         Worker worker = new Worker(
                 context.getEnvironment(),
                 context.getCoordinators(),
-                job, guestJob,
+                job,
+                guestJob,
                 settings,
                 context.getMeterRegistry(),
                 context::exitWithError);

@@ -1,9 +1,7 @@
 package io.keylane.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
 
-import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,7 +10,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Shows that the simulation detects each simplification of the protocol of elastic checkpoints. */
 class ElasticPlantedBugTest {
@@ -83,8 +80,7 @@ class ElasticPlantedBugTest {
                         "commit before the takeover",
                         "P[35]",
                         new Mutation(
-                                "coordinator.leader.checkpoint.CheckpointTracker",
-                                "!areTakeoversComplete()", "false")),
+                                "coordinator.leader.checkpoint.CheckpointTracker", "!areTakeoversComplete()", "false")),
                 createCase(
                         "treat equal epochs as aligned",
                         "P2",
@@ -125,26 +121,19 @@ class ElasticPlantedBugTest {
                 "coordinator.state.RecoveryPoint",
                 "Math.min(publishedEpoch, logged.getLowestCursor())",
                 "publishedEpoch");
-        assertScenarioFails("recoversFromReplicasThatWereAllReplacedAtUnequalEpochs", mutation, "P5", outputDirectory);
+        MutantRuns.assertScenarioFails(
+                ElasticScenarioTest.class,
+                "recoversFromReplicasThatWereAllReplacedAtUnequalEpochs",
+                mutation,
+                "P5",
+                outputDirectory);
     }
 
     @Test
     void detectsSourcesThatRunDuringReplay(@TempDir Path outputDirectory) throws Exception {
         var mutation = new Mutation("engine.worker.Attempt", "setReplaying(true)", "setReplaying(false)");
-        assertScenarioFails("appliesSlowReplayBeforeNewInput", mutation, "P2", outputDirectory);
-    }
-
-    /** Random runs need too many seeds to reach the states of these scenarios. */
-    private static void assertScenarioFails(String methodName, Mutation mutation, String promise, Path outputDirectory)
-            throws Exception {
-        try (URLClassLoader loader = Mutation.createClassLoader(List.of(mutation), outputDirectory)) {
-            Class<?> scenarioClass = loader.loadClass(ElasticScenarioTest.class.getName());
-            Object scenario = ReflectionSupport.newInstance(scenarioClass);
-            ReflectionSupport.invokeMethod(scenarioClass.getDeclaredMethod("startElasticJob"), scenario);
-            assertThatThrownBy(
-                            () -> ReflectionSupport.invokeMethod(scenarioClass.getDeclaredMethod(methodName), scenario))
-                    .hasMessageStartingWith(promise);
-        }
+        MutantRuns.assertScenarioFails(
+                ElasticScenarioTest.class, "appliesSlowReplayBeforeNewInput", mutation, "P2", outputDirectory);
     }
 
     private static Arguments createCase(String name, String promisePattern, Mutation... mutations) {

@@ -1,24 +1,27 @@
 package io.keylane.simulation;
 
-import io.keylane.protocol.message.ControlMessage.WorkerDirective;
-import io.keylane.protocol.message.StorageMessage;
-import io.keylane.protocol.message.ExchangeMessage;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.protocol.message.ControlMessage;
-import org.junit.jupiter.api.BeforeEach;
+import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedCluster;
-import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
+import io.keylane.simulation.cluster.TestCluster;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 class LocalRecoveryScenarioTest extends Scenario {
     private int firstAttempt;
 
     @BeforeEach
     void startElasticJob() {
-        cluster = new TestCluster(new SimulatedCluster(1), ClusterConfiguration.createDefault().withElasticCheckpoints());
+        cluster = new TestCluster(
+                new SimulatedCluster(1), ClusterConfiguration.createDefault().withElasticCheckpoints());
         cluster.enableLocalRecovery();
         cluster.addWorker();
         cluster.addWorker();
@@ -59,8 +62,12 @@ class LocalRecoveryScenarioTest extends Scenario {
                 && frame.sender().attempt() == firstAttempt);
         cluster.appendRecords(200);
         runWithInput(Duration.ofMillis(300));
+        Runnable releaseLog = holdMessages((receiverName, message) -> message instanceof StorageMessage.OutboxResponse);
 
         getWorker(3).retire();
+        runUntilNextAttempt();
+        runWithInput(Duration.ofMillis(300));
+        releaseLog.run();
 
         assertRecoveryWithoutRestart(1);
     }
@@ -75,8 +82,11 @@ class LocalRecoveryScenarioTest extends Scenario {
     @Test
     void restartsAllWorkersIfAlignedEpochHasUncommittedRecords() {
         // The workers align their epochs, as the admission token does, without the leader's knowledge.
-        cluster.getNetwork().addInterceptor((senderName, receiverName, message) ->
-                message instanceof WorkerDirective directive && directive.attempt() == firstAttempt ? alignEpochs(directive) : message);
+        cluster.getNetwork()
+                .addInterceptor((senderName, receiverName, message) ->
+                        message instanceof WorkerDirective directive && directive.attempt() == firstAttempt
+                                ? alignEpochs(directive)
+                                : message);
         withholdReportsOfLastWorker();
 
         runWithInput(Duration.ofSeconds(6));
@@ -90,7 +100,8 @@ class LocalRecoveryScenarioTest extends Scenario {
     void publishesOutputOfLostWorkerAfterCrashDuringTakeover() {
         getWorker(3).stallLoops("output", Long.MAX_VALUE / 2);
         runWithInput(Duration.ofMillis(500));
-        Runnable releaseOutboxes = holdMessages((receiverName, message) -> message instanceof StorageMessage.OutboxResponse);
+        Runnable releaseOutboxes =
+                holdMessages((receiverName, message) -> message instanceof StorageMessage.OutboxResponse);
         getWorker(3).retire();
         runWithInput(Duration.ofSeconds(2));
         assertThat(cluster.getChecker().getMoveCount()).isOne();
@@ -103,12 +114,26 @@ class LocalRecoveryScenarioTest extends Scenario {
     }
 
     @Test
+    void recoversFromCrashAtFirstCommitAfterMove() {
+        getWorker(3).losePower();
+        runWithInputUntil(() -> cluster.getChecker().getMoveCount() == 1);
+
+        cluster.getWorkers().forEach(Host::kill);
+        cluster.startHosts();
+
+        cluster.waitUntilCaughtUp();
+    }
+
+    @Test
     void restartsAllWorkersWhenHostOfGuestIsLost() {
         getWorker(3).retire();
         runWithInput(Duration.ofSeconds(2));
-        String hostName = cluster.getJobRecord().attempt().workers().get(3).endpoint().name();
+        String hostName =
+                cluster.getJobRecord().attempt().workers().get(3).endpoint().name();
 
-        cluster.getWorkers().stream().filter(worker -> worker.getName().equals(hostName)).forEach(Host::retire);
+        cluster.getWorkers().stream()
+                .filter(worker -> worker.getName().equals(hostName))
+                .forEach(Host::retire);
         runWithInput(Duration.ofSeconds(2));
 
         cluster.waitUntilCaughtUp();
@@ -117,8 +142,9 @@ class LocalRecoveryScenarioTest extends Scenario {
 
     /** The worker keeps reading, sending and staging. */
     private void withholdReportsOfLastWorker() {
-        cluster.getNetwork().addInterceptor((senderName, receiverName, message) ->
-                senderName.equals("worker-3") && message instanceof ControlMessage ? null : message);
+        cluster.getNetwork()
+                .addInterceptor((senderName, receiverName, message) ->
+                        senderName.equals("worker-3") && message instanceof ControlMessage ? null : message);
         cluster.appendRecords(100);
     }
 
@@ -135,11 +161,25 @@ class LocalRecoveryScenarioTest extends Scenario {
             assertThat(step).isLessThan(100);
             long publishedCount = cluster.getChecker().getPublishedCount();
             runWithInput(Duration.ofMillis(200));
-            assertThat(cluster.getChecker().getPublishedCount()).as("step=%d", step).isGreaterThan(publishedCount);
+            assertThat(cluster.getChecker().getPublishedCount())
+                    .as("step=%d", step)
+                    .isGreaterThan(publishedCount);
         }
     }
 
     private static WorkerDirective alignEpochs(WorkerDirective directive) {
-        return new WorkerDirective(directive.term(), directive.sequenceNumber(), directive.attempt(), directive.triggeredEpoch(), directive.completed(), directive.isStopping(), directive.historyId(), directive.jobInstanceId(), directive.triggeredEpoch(), directive.workerLeads(), directive.isReplaying(), directive.keepsTasks());
+        return new WorkerDirective(
+                directive.term(),
+                directive.sequenceNumber(),
+                directive.attempt(),
+                directive.triggeredEpoch(),
+                directive.completed(),
+                directive.isStopping(),
+                directive.historyId(),
+                directive.jobInstanceId(),
+                directive.triggeredEpoch(),
+                directive.workerLeads(),
+                directive.isReplaying(),
+                directive.keepsTasks());
     }
 }

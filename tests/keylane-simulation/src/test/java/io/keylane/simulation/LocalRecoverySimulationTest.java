@@ -1,9 +1,11 @@
 package io.keylane.simulation;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.engine.model.Seeds;
 import java.util.concurrent.atomic.AtomicInteger;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class LocalRecoverySimulationTest {
     private static final int SEED_COUNT = 60;
 
@@ -11,9 +13,11 @@ class LocalRecoverySimulationTest {
     void keepsPromisesUnderRandomFaults() {
         var moveCount = new AtomicInteger();
 
-        Seeds.runSeeds(SEED_COUNT, seed -> moveCount.addAndGet(RandomRun.runLocalRecoverySeed(seed).getChecker().getMoveCount()));
+        Seeds.runSeeds(
+                SEED_COUNT,
+                seed -> moveCount.addAndGet(
+                        RandomRun.runLocalRecoverySeed(seed).getChecker().getMoveCount()));
 
-        System.out.println("moveCount=" + moveCount);
         assertThat(moveCount).as("moves of a lane").hasPositiveValue();
     }
 }

@@ -2,6 +2,7 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -12,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Runs the seeds of a {@link RandomRun} method on mutated production code, until one fails as expected. */
 final class MutantRuns {
@@ -55,6 +57,20 @@ final class MutantRuns {
             return String.valueOf(exception.getCause().getMessage());
         } catch (IllegalAccessException exception) {
             throw new LinkageError("Cannot call " + runSeed, exception);
+        }
+    }
+
+    /** Random runs need too many seeds to reach the states of these scenarios. */
+    static void assertScenarioFails(
+            Class<?> testClass, String methodName, Mutation mutation, String promisePattern, Path outputDirectory)
+            throws Exception {
+        try (URLClassLoader loader = Mutation.createClassLoader(List.of(mutation), outputDirectory)) {
+            Class<?> scenarioClass = loader.loadClass(testClass.getName());
+            Object scenario = ReflectionSupport.newInstance(scenarioClass);
+            ReflectionSupport.invokeMethod(scenarioClass.getDeclaredMethod("startElasticJob"), scenario);
+            assertThatThrownBy(
+                            () -> ReflectionSupport.invokeMethod(scenarioClass.getDeclaredMethod(methodName), scenario))
+                    .hasMessageMatching("(?s)" + promisePattern + ": .*");
         }
     }
 }

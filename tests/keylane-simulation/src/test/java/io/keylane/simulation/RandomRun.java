@@ -1,6 +1,5 @@
 package io.keylane.simulation;
 
-import io.keylane.simulation.fault.WorkerLosses;
 import static io.keylane.engine.model.Choices.chooseOne;
 
 import io.keylane.engine.worker.WorkerSettings;
@@ -15,6 +14,7 @@ import io.keylane.simulation.fault.DiskStalls;
 import io.keylane.simulation.fault.Fault;
 import io.keylane.simulation.fault.FaultInjector;
 import io.keylane.simulation.fault.LogLoss;
+import io.keylane.simulation.fault.WorkerLosses;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -75,11 +75,11 @@ public final class RandomRun {
     }
 
     /** Like {@link #runElasticSeed}, with local recovery and further losses of workers. */
- public static TestCluster runLocalRecoverySeed(long seed) {
- return runCluster(seed, seed % 16 == 1, seed % 16 == 2, seed % 16 == 3, true, cluster -> {}, true);
- }
+    public static TestCluster runLocalRecoverySeed(long seed) {
+        return runCluster(seed, seed % 16 == 1, seed % 16 == 2, seed % 16 == 3, true, cluster -> {}, true);
+    }
 
- /** Looks up keys throughout the run. Lookups may fail during the faults, but not afterwards. */
+    /** Looks up keys throughout the run. Lookups may fail during the faults, but not afterwards. */
     public static void runLookupSeed(long seed) {
         AtomicReference<LookupReader> reader = new AtomicReference<>();
         TestCluster recovered =
@@ -106,10 +106,17 @@ public final class RandomRun {
             boolean stallsDisks,
             boolean isElastic,
             Consumer<TestCluster> clientStarter) {
- return runCluster(seed, usesProductionStore, losesLog, stallsDisks, isElastic, clientStarter, false);
- }
+        return runCluster(seed, usesProductionStore, losesLog, stallsDisks, isElastic, clientStarter, false);
+    }
 
- private static TestCluster runCluster(long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks, boolean isElastic, Consumer<TestCluster> clientStarter, boolean hasLocalRecovery) {
+    private static TestCluster runCluster(
+            long seed,
+            boolean usesProductionStore,
+            boolean losesLog,
+            boolean stallsDisks,
+            boolean isElastic,
+            Consumer<TestCluster> clientStarter,
+            boolean hasLocalRecovery) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
@@ -129,8 +136,10 @@ public final class RandomRun {
             cluster.useProductionStore(StoreConfiguration.createRandom(random));
         }
         var losses = new WorkerLosses(cluster, stallRandom);
- if (hasLocalRecovery) { cluster.enableLocalRecovery(); }
- FaultInjector injector = new FaultInjector(cluster);
+        if (hasLocalRecovery) {
+            cluster.enableLocalRecovery();
+        }
+        FaultInjector injector = new FaultInjector(cluster);
         double enableProbability = chooseOne(random, 0.1, 0.25, 0.7);
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> random.nextDouble() < enableProbability)
@@ -175,7 +184,9 @@ public final class RandomRun {
             if (stallsDisks) {
                 stalls.drawStall();
             }
- if (hasLocalRecovery && !losesLog) { losses.drawLoss(); }
+            if (hasLocalRecovery && !losesLog) {
+                losses.drawLoss();
+            }
             if (isElastic && seed % RUNS_PER_REPLAY_TOOL == 0 && step == STEP_COUNT / 3) {
                 crashWorkersAndStartReplayTool(cluster, random);
             }
@@ -192,8 +203,10 @@ public final class RandomRun {
         }
         injector.cancelScheduledFaults();
         cluster.waitUntil(() -> !injector.hasActiveFault(), "the faults have ended");
-        if (losses.isActive()) { cluster.waitUntil(() -> !losses.isActive(), "the lost worker has returned"); }
- cluster.recordEndOfFaults();
+        if (losses.isActive()) {
+            cluster.waitUntil(() -> !losses.isActive(), "the lost worker has returned");
+        }
+        cluster.recordEndOfFaults();
         if (isBounded) {
             cluster.finishInput();
         }

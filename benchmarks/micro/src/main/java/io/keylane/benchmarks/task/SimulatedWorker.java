@@ -210,7 +210,8 @@ final class SimulatedWorker {
                 Map.of(),
                 false,
                 null,
-                null, null);
+                null,
+                null);
     }
 
     private final class Listener implements TaskListener {

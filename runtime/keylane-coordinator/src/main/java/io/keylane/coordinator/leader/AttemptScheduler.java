@@ -52,7 +52,7 @@ final class AttemptScheduler {
     private final LeaderContext context;
     private final WorkerRegistry workers;
     private final StorageRegistry storage;
- private final LaneScheduler lanes;
+    private final LaneScheduler lanes;
     /** When the current attempt started or was halted, or this leadership began. */
     private long phaseStartNanos;
     /** When the job last had no admitted worker. */
@@ -70,7 +70,7 @@ final class AttemptScheduler {
         this.rescaling = new RescalePolicy(context, workers);
         this.exclusions = new WorkerExclusions(context, workers, storage);
         this.lanes = new LaneScheduler(context, exclusions);
- this.phaseStartNanos = context.clock.getNanos();
+        this.phaseStartNanos = context.clock.getNanos();
         this.lastEmptyNanos = phaseStartNanos;
     }
 
@@ -152,11 +152,13 @@ final class AttemptScheduler {
             handoverAttempt = 0;
             return null;
         }
-        Attempt continuation = isStopRequested || findHandoverCause(job) != null ? null : lanes.planMove(job, tracker, rescaling.selectWorkers(job), restartCause != null);
- if (continuation != null) {
- return new StartAttempt(continuation, job.catalog(), List.of(), exclusions.listUnrecordedIncidents(job));
- }
- if (restartCause == null && !advanceHandover(job, tracker, cause)) {
+        Attempt continuation = isStopRequested || findHandoverCause(job) != null
+                ? null
+                : lanes.planMove(job, tracker, rescaling.selectWorkers(job), restartCause != null);
+        if (continuation != null) {
+            return new StartAttempt(continuation, job.catalog(), List.of(), exclusions.listUnrecordedIncidents(job));
+        }
+        if (restartCause == null && !advanceHandover(job, tracker, cause)) {
             return null;
         }
         List<WorkerRegistration> registrations = getRegistrations(rescaling.selectWorkers(job));
@@ -177,7 +179,9 @@ final class AttemptScheduler {
                 tracker::isAlignmentFinished);
         return new StartAttempt(
                 context.settings.checkpoints().mode().isElastic(attempt)
-                        ? attempt.withElasticEpochs(registrations.get(0).exchangeFingerprint(), registrations.stream().allMatch(WorkerRegistration::hasLocalRecovery))
+                        ? attempt.withElasticEpochs(
+                                registrations.get(0).exchangeFingerprint(),
+                                registrations.stream().allMatch(WorkerRegistration::hasLocalRecovery))
                         : attempt,
                 job.storedCatalog()
                         .withSchemas(registrations.get(0).schemas(), job.recoveryPoint()::computeMaxExpiryWatermark),
@@ -260,20 +264,21 @@ final class AttemptScheduler {
     }
 
     /** Returns why a healthy attempt should end, or null. */
- private @Nullable String findChangeCause(JobRecord job, CheckpointTracker tracker) {
- if (!hasPhaseTimedOut() && LaneScheduler.isMoving(job, tracker)) {
- return null;
- }
- String rebalanceCause = lanes.findRebalanceCause(job);
- String cause = rescaling.findCause(job, tracker);
- return cause == null ? rebalanceCause : cause;
- }
+    private @Nullable String findChangeCause(JobRecord job, CheckpointTracker tracker) {
+        if (!hasPhaseTimedOut() && LaneScheduler.isMoving(job, tracker)) {
+            return null;
+        }
+        String rebalanceCause = lanes.findRebalanceCause(job);
+        String cause = rescaling.findCause(job, tracker);
+        return cause == null ? rebalanceCause : cause;
+    }
 
- private boolean hasPhaseTimedOut() {
- return context.clock.hasElapsed(phaseStartNanos, context.settings.checkpoints().timeout());
- }
+    private boolean hasPhaseTimedOut() {
+        return context.clock.hasElapsed(
+                phaseStartNanos, context.settings.checkpoints().timeout());
+    }
 
- /** Returns why a new attempt must start without a handover, or null. */
+    /** Returns why a new attempt must start without a handover, or null. */
     private @Nullable String findRestartCause(JobRecord job) {
         if (job.lifecycle().needsNewWorker()) {
             return !workers.hasResumingWorker(job) && workers.findReplayTool(job) == null

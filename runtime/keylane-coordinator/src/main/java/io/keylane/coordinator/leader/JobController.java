@@ -196,21 +196,24 @@ final class JobController {
     }
 
     void handleGuestReport(String workerName, WorkerReport report) {
- JobRecord job = findJob();
- int workerIndex = job == null ? -1 : job.attempt().findLane(workerName, report.incarnation(), true);
- if (!logLoss.checkReport(report, job) && job != null && workerIndex >= 0 && report.attempt() == job.attempt().number()) {
- boolean needsUpdate = getTracker(job).handleReport(workerIndex, report, job);
- schedulePartialCommit(job);
- if (report.placementVersion() < job.placement().version()) {
- messenger.sendPlacement(workerName, job);
- }
- if (needsUpdate) {
- update();
- }
- }
- }
+        JobRecord job = findJob();
+        int workerIndex = job == null ? -1 : job.attempt().findLane(workerName, report.incarnation(), true);
+        if (!logLoss.checkReport(report, job)
+                && job != null
+                && workerIndex >= 0
+                && report.attempt() == job.attempt().number()) {
+            boolean needsUpdate = getTracker(job).handleReport(workerIndex, report, job);
+            schedulePartialCommit(job);
+            if (report.placementVersion() < job.placement().version()) {
+                messenger.sendPlacement(workerName, job);
+            }
+            if (needsUpdate) {
+                update();
+            }
+        }
+    }
 
- void handleLoadReport(String workerName, LoadReport report) {
+    void handleLoadReport(String workerName, LoadReport report) {
         JobRecord job = findJob();
         if (job != null) {
             scheduler.rescaling.load.handleReport(workerName, report, job);

@@ -109,7 +109,8 @@ final class JobMonitors {
                 .handleCommit(
                         completion.checkpoint(),
                         oldestEpoch,
-                        tracker.getTriggerNanos(oldestEpoch), job.attempt().listWorkersWithoutGuests().size());
+                        tracker.getTriggerNanos(oldestEpoch),
+                        job.attempt().listWorkersWithoutGuests().size());
     }
 
     CheckpointsResponse listCheckpoints(String jobName, @Nullable HistoryPosition after, int limit) {

@@ -1,28 +1,29 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.coordinator.state.Attempt;
-import io.keylane.protocol.message.ControlMessage.AssignedPartition;
-import java.time.Duration;
-import io.keylane.coordinator.leader.context.LeaderContext;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.keylane.protocol.LaneTable;
-import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
-import java.util.Map;
-import io.keylane.coordinator.leader.membership.WorkerSession;
-import io.keylane.coordinator.state.RecoveryPoint;
-import io.keylane.protocol.SourcePosition;
-import java.util.ArrayList;
-import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.leader.membership.WorkerExclusions;
-import java.util.stream.Collectors;
+import io.keylane.coordinator.leader.membership.WorkerSession;
+import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.LaneTable;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Plans the continuations of one job; see {@link LaneTable}. Where none is possible, the next attempt restarts all workers. */
 final class LaneScheduler {
     /** A process that lags for this long with two lanes gets a handover. */
@@ -45,22 +46,28 @@ final class LaneScheduler {
         return job.attempt().isContinuation()
                 && (!job.hasAttemptCompletedCheckpoint()
                         || !tracker.areTakeoversComplete()
-                        || IntStream.range(0, job.attempt().workers().size()).anyMatch(index -> !areRecordsRetained(job, index)));
+                        || IntStream.range(0, job.attempt().workers().size())
+                                .anyMatch(index -> !areRecordsRetained(job, index)));
     }
 
     @Nullable
     String findRebalanceCause(JobRecord job) {
         Attempt attempt = job.attempt();
-        String laggingName = !attempt.isContinuation() ? null : IntStream.range(0, attempt.workers().size())
-                .filter(attempt::isGuest)
-                .mapToObj(index -> attempt.workers().get(index).endpoint().name())
-                .filter(exclusions::isLagging)
-                .findFirst()
-                .orElse(null);
+        String laggingName = !attempt.isContinuation()
+                ? null
+                : IntStream.range(0, attempt.workers().size())
+                        .filter(attempt::isGuest)
+                        .mapToObj(
+                                index -> attempt.workers().get(index).endpoint().name())
+                        .filter(exclusions::isLagging)
+                        .findFirst()
+                        .orElse(null);
         if (laggingName == null) {
             caughtUpNanos = context.clock.getNanos();
         }
-        return context.clock.hasElapsed(caughtUpNanos, MAX_HOST_LAG_TIME) ? "worker '%s' lags with the tasks of two workers".formatted(laggingName) : null;
+        return context.clock.hasElapsed(caughtUpNanos, MAX_HOST_LAG_TIME)
+                ? "worker '%s' lags with the tasks of two workers".formatted(laggingName)
+                : null;
     }
 
     /**
@@ -79,14 +86,21 @@ final class LaneScheduler {
                 || tracker.getAlignedEpoch() > job.getAttemptEpoch()) {
             return null;
         }
-        Set<Long> incarnations = sessions.stream().map(session -> session.incarnation).collect(Collectors.toSet());
+        Set<Long> incarnations =
+                sessions.stream().map(session -> session.incarnation).collect(Collectors.toSet());
         int[] orphanIndexes = IntStream.range(0, attempt.workers().size())
-                .filter(index -> !incarnations.contains(attempt.workers().get(index).incarnation()))
+                .filter(index ->
+                        !incarnations.contains(attempt.workers().get(index).incarnation()))
                 .toArray();
         if (orphanIndexes.length != (isRecovery ? 1 : 0)) {
             return null;
         }
-        int index = isRecovery ? orphanIndexes[0] : IntStream.range(0, attempt.workers().size()).filter(attempt::isGuest).findFirst().orElse(-1);
+        int index = isRecovery
+                ? orphanIndexes[0]
+                : IntStream.range(0, attempt.workers().size())
+                        .filter(attempt::isGuest)
+                        .findFirst()
+                        .orElse(-1);
         WorkerSession host = index < 0 ? null : selectHost(job, index, sessions, isRecovery);
         return host == null || !areRecordsRetained(job, index) ? null : createContinuation(job, tracker, index, host);
     }
@@ -95,27 +109,33 @@ final class LaneScheduler {
     private static boolean areRecordsRetained(JobRecord job, int receiverIndex) {
         EpochVector vector = job.recoveryPoint().vector();
         LaneTable lanes = Objects.requireNonNull(job.attempt().lanes());
-        return vector == null || IntStream.range(0, lanes.lanes().size())
-                .allMatch(sender -> vector.workers().get(receiverIndex).getCursor(sender) >= lanes.getLane(sender).parentEpoch());
+        return vector == null
+                || IntStream.range(0, lanes.lanes().size())
+                        .allMatch(sender -> vector.workers().get(receiverIndex).getCursor(sender)
+                                >= lanes.getLane(sender).parentEpoch());
     }
 
     /** Prefers an idle process, then one without a backlog, then the fastest. */
-    private @Nullable WorkerSession selectHost(JobRecord job, int index, List<WorkerSession> sessions, boolean mayBeGuest) {
+    private @Nullable WorkerSession selectHost(
+            JobRecord job, int index, List<WorkerSession> sessions, boolean mayBeGuest) {
         Attempt attempt = job.attempt();
         Map<String, Double> speeds = exclusions.computeSpeeds();
         return sessions.stream()
                 .filter(session -> session.registration != null
                         && session.registration.hasLocalRecovery()
                         && session.registration.graphFingerprint().equals(attempt.graphFingerprint())
-                        && session.registration.taskCount() == attempt.workers().get(index).tasks().length)
-                .filter(session -> !session.isMemberOf(job) || (mayBeGuest && attempt.findLane(session.getName(), session.incarnation, true) < 0))
+                        && session.registration.taskCount()
+                                == attempt.workers().get(index).tasks().length)
+                .filter(session -> !session.isMemberOf(job)
+                        || (mayBeGuest && attempt.findLane(session.getName(), session.incarnation, true) < 0))
                 .min(Comparator.comparing((WorkerSession session) -> session.isMemberOf(job))
                         .thenComparing(session -> exclusions.isLagging(session.getName()))
                         .thenComparingDouble(session -> -speeds.getOrDefault(session.getName(), 0.0)))
                 .orElse(null);
     }
 
-    private static @Nullable Attempt createContinuation(JobRecord job, CheckpointTracker tracker, int index, WorkerSession host) {
+    private static @Nullable Attempt createContinuation(
+            JobRecord job, CheckpointTracker tracker, int index, WorkerSession host) {
         EpochAcknowledgment acknowledgment = tracker.findCommittedAcknowledgment(job, index);
         if (acknowledgment == null) {
             return null;
@@ -123,14 +143,24 @@ final class LaneScheduler {
         Attempt attempt = job.attempt();
         RecoveryPoint point = job.recoveryPoint();
         List<AssignedWorker> workers = new ArrayList<>(attempt.workers());
-        workers.set(index, new AssignedWorker(Objects.requireNonNull(host.registration).endpoint(), host.incarnation, workers.get(index).tasks()));
+        workers.set(
+                index,
+                new AssignedWorker(
+                        Objects.requireNonNull(host.registration).endpoint(),
+                        host.incarnation,
+                        workers.get(index).tasks()));
         Map<Map.Entry<String, Integer>, SourcePosition> positions = point.positions().stream()
                 .collect(Collectors.toMap(LaneScheduler::toPartitionKey, position -> position));
         List<AssignedPartition> partitions = attempt.partitions().stream()
-                .map(partition -> new AssignedPartition(Objects.requireNonNull(positions.get(toPartitionKey(partition.position()))), partition.task()))
+                .map(partition -> new AssignedPartition(
+                        Objects.requireNonNull(positions.get(toPartitionKey(partition.position()))), partition.task()))
                 .toList();
-        var lane = new LaneTable.Lane(attempt.number() + 1, point.getAttemptParent().epoch(), host.isMemberOf(job));
-        return attempt.createContinuation(workers, partitions, Objects.requireNonNull(attempt.lanes()).withMovedLane(index, lane, acknowledgment));
+        var lane = new LaneTable.Lane(
+                attempt.number() + 1, point.getAttemptParent().epoch(), host.isMemberOf(job));
+        return attempt.createContinuation(
+                workers,
+                partitions,
+                Objects.requireNonNull(attempt.lanes()).withMovedLane(index, lane, acknowledgment));
     }
 
     private static Map.Entry<String, Integer> toPartitionKey(SourcePosition position) {

@@ -1,6 +1,5 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.protocol.message.ControlMessage;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
@@ -33,6 +32,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.message.BackupMessage;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.PhaseReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
@@ -129,9 +129,10 @@ public final class Leader implements MessageHandler {
                     .handleAcknowledgments(senderName, report.attempt(), report.acknowledgments());
             controller.handleReport(senderName, report);
             monitors.updateProgress(controller);
-        } else if (message instanceof ControlMessage.GuestReport guest && controllers.hasController(guest.report().jobName())) {
- controllers.getController(guest.report().jobName()).handleGuestReport(senderName, guest.report());
- } else if (message instanceof PhaseReport report && controllers.hasController(report.jobName())) {
+        } else if (message instanceof ControlMessage.GuestReport guest
+                && controllers.hasController(guest.report().jobName())) {
+            controllers.getController(guest.report().jobName()).handleGuestReport(senderName, guest.report());
+        } else if (message instanceof PhaseReport report && controllers.hasController(report.jobName())) {
             monitors.handlePhaseReport(controllers.getController(report.jobName()), senderName, report);
         } else if (message instanceof WorkerStatistics statistics && controllers.hasController(statistics.jobName())) {
             monitors.getMonitor(statistics.jobName()).handleStatistics(senderName, statistics);

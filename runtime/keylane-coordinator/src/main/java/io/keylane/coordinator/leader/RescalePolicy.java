@@ -58,7 +58,8 @@ final class RescalePolicy {
 
     /** Returns whether {@code session} should get a warm-up assignment now, and records that it has. */
     boolean beginWarmUp(WorkerSession session, JobRecord job) {
-        boolean isDue = session.phase == WorkerPhase.COLD && !session.isReplayTool
+        boolean isDue = session.phase == WorkerPhase.COLD
+                && !session.isReplayTool
                 && session.isAdmitted
                 && session.exclusion == null
                 && !session.isMemberOf(job)

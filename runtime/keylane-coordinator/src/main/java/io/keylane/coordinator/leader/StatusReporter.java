@@ -262,13 +262,20 @@ final class StatusReporter {
                         0));
             } else {
                 int guestIndex = job.attempt().findLane(session.getName(), session.incarnation, true);
- WorkerProgress progress =
+                WorkerProgress progress =
                         controller.getTracker(job).getWorkers().get(index);
                 statuses.add(new WorkerStatus(
                         session.getName(),
                         isAlive,
                         isUnknown,
-                        progress.worker.tasks().length + (guestIndex < 0 ? 0 : job.attempt().workers().get(guestIndex).tasks().length),
+                        progress.worker.tasks().length
+                                + (guestIndex < 0
+                                        ? 0
+                                        : job.attempt()
+                                                .workers()
+                                                .get(guestIndex)
+                                                .tasks()
+                                                .length),
                         progress.acknowledgedEpoch,
                         progress.publishedEpoch,
                         progress.waitReason,

@@ -145,7 +145,9 @@ public final class AttemptPlanner {
                 mergeSinkPartitionCounts(job, workers),
                 alignment.formerCounts,
                 listAddedSources(job, positions),
-                alignment.alignments, "", null);
+                alignment.alignments,
+                "",
+                null);
     }
 
     /**
@@ -201,7 +203,9 @@ public final class AttemptPlanner {
                 alone.sinkPartitionCounts(),
                 Map.of(),
                 List.of(),
-                Map.of(), "", null);
+                Map.of(),
+                "",
+                null);
     }
 
     /**

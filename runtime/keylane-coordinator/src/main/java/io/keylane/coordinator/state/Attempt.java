@@ -1,11 +1,9 @@
 package io.keylane.coordinator.state;
 
-import io.keylane.protocol.LaneTable;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.LaneTable;
 import io.keylane.protocol.WorkerEpoch;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
@@ -13,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One assignment of key groups and source partitions to tasks.
@@ -38,10 +38,11 @@ public record Attempt(
         Map<String, List<Integer>> formerPartitionCounts,
         List<String> addedSources,
         Map<String, AlignmentPlan> alignments,
-        String exchangeFingerprint, @Nullable LaneTable lanes) {
+        String exchangeFingerprint,
+        @Nullable LaneTable lanes) {
     /** Precedes the first attempt. */
-    static final Attempt NONE =
-            new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), "", null);
+    static final Attempt NONE = new Attempt(
+            0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), "", null);
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber, List<String> newAddedSources) {
@@ -61,7 +62,9 @@ public record Attempt(
                 sinkPartitionCounts,
                 newFormerPartitionCounts,
                 newAddedSources,
-                alignments, "", null);
+                alignments,
+                "",
+                null);
     }
 
     Attempt withMergeProgress(String source, MergeProgress progress) {
@@ -78,7 +81,9 @@ public record Attempt(
                 sinkPartitionCounts,
                 formerPartitionCounts,
                 addedSources,
-                newAlignments, exchangeFingerprint, lanes);
+                newAlignments,
+                exchangeFingerprint,
+                lanes);
     }
 
     public AlignmentPlan getAlignment(String source) {
@@ -107,24 +112,44 @@ public record Attempt(
                 sinkPartitionCounts,
                 formerPartitionCounts,
                 addedSources,
-                alignments, newExchangeFingerprint, hasLocalRecovery ? LaneTable.createInitial(number, workers.size()) : null); }
+                alignments,
+                newExchangeFingerprint,
+                hasLocalRecovery ? LaneTable.createInitial(number, workers.size()) : null);
+    }
 
- public Attempt createContinuation(List<AssignedWorker> newWorkers, List<AssignedPartition> newPartitions, LaneTable newLanes) {
- return new Attempt(number + 1, graphFingerprint, hasSink, newWorkers, keyGroupOwners, newPartitions, streamCount, sinkPartitionCounts, formerPartitionCounts, List.of(), alignments, exchangeFingerprint, newLanes);
- }
+    public Attempt createContinuation(
+            List<AssignedWorker> newWorkers, List<AssignedPartition> newPartitions, LaneTable newLanes) {
+        return new Attempt(
+                number + 1,
+                graphFingerprint,
+                hasSink,
+                newWorkers,
+                keyGroupOwners,
+                newPartitions,
+                streamCount,
+                sinkPartitionCounts,
+                formerPartitionCounts,
+                List.of(),
+                alignments,
+                exchangeFingerprint,
+                newLanes);
+    }
 
- public boolean isContinuation() {
- return lanes != null && lanes.movedAcknowledgment() != null;
- }
+    public boolean isContinuation() {
+        return lanes != null && lanes.movedAcknowledgment() != null;
+    }
 
- public boolean isGuest(int workerIndex) {
- return lanes != null && lanes.getLane(workerIndex).isGuest();
- }
+    public boolean isGuest(int workerIndex) {
+        return lanes != null && lanes.getLane(workerIndex).isGuest();
+    }
 
- /** Returns one element per process. */
- public List<AssignedWorker> listWorkersWithoutGuests() {
- return IntStream.range(0, workers.size()).filter(index -> !isGuest(index)).mapToObj(workers::get).toList();
- }
+    /** Returns one element per process. */
+    public List<AssignedWorker> listWorkersWithoutGuests() {
+        return IntStream.range(0, workers.size())
+                .filter(index -> !isGuest(index))
+                .mapToObj(workers::get)
+                .toList();
+    }
 
     public boolean hasWorkerName(String workerName) {
         return workers.stream().anyMatch(worker -> worker.endpoint().name().equals(workerName));
@@ -136,13 +161,15 @@ public record Attempt(
 
     /** Returns the index of the worker process in {@code workers}, or -1. */
     public int findWorker(String name, long incarnation) {
- return findLane(name, incarnation, false);
- }
+        return findLane(name, incarnation, false);
+    }
 
- public int findLane(String name, long incarnation, boolean isGuest) {
+    public int findLane(String name, long incarnation, boolean isGuest) {
         for (int index = 0; index < workers.size(); index++) {
             AssignedWorker worker = workers.get(index);
-            if (worker.incarnation() == incarnation && worker.endpoint().name().equals(name) && isGuest(index) == isGuest) {
+            if (worker.incarnation() == incarnation
+                    && worker.endpoint().name().equals(name)
+                    && isGuest(index) == isGuest) {
                 return index;
             }
         }

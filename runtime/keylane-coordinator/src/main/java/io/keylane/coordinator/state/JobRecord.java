@@ -120,7 +120,9 @@ public record JobRecord(
                         attempt.streamCount(),
                         recoveryPoint.outboxShards(),
                         recoveryPoint.publishedEpoch(),
-                        recoveryPoint.streams(), List.of(), recoveryPoint.firstAttempt()),
+                        recoveryPoint.streams(),
+                        List.of(),
+                        recoveryPoint.firstAttempt()),
                 recoveryPoint.vector(),
                 attempt.isContinuation() ? null : recoveryPoint.findPendingReplay());
     }
@@ -154,7 +156,9 @@ public record JobRecord(
                 assigned.formerPartitionCounts(),
                 assigned.alignments(),
                 assigned.isElastic(),
-                vector, replay, assigned.lanes());
+                vector,
+                replay,
+                assigned.lanes());
     }
 
     /** Returns whether {@code update} takes effect on this revision. */
@@ -179,7 +183,8 @@ public record JobRecord(
 
     /** Returns whether the attempt has yet to commit logged records of an earlier one. */
     public boolean isReplaying() {
-        return recoveryPoint.findLoggedVector() != null && !attempt.isContinuation()
+        return recoveryPoint.findLoggedVector() != null
+                && !attempt.isContinuation()
                 && (recoveryPoint.replay() != null || !hasAttemptCompletedCheckpoint());
     }
 
@@ -195,8 +200,10 @@ public record JobRecord(
 
     /** Returns the epoch that all workers of the attempt have committed; initially the one that its first commit must exceed. */
     public long getAttemptEpoch() {
-        if (hasAttemptCompletedCheckpoint()) { return getCompleted().epoch(); }
- return (attempt.isContinuation() ? recoveryPoint.getHighestCommit() : recoveryPoint.getAttemptParent()).epoch();
+        if (hasAttemptCompletedCheckpoint()) {
+            return getCompleted().epoch();
+        }
+        return (attempt.isContinuation() ? recoveryPoint.getHighestCommit() : recoveryPoint.getAttemptParent()).epoch();
     }
 
     /** Likewise for one worker. */

@@ -66,10 +66,10 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     public void handleStartAttempt(Change.StartAttempt start) {
         catalog = start.catalog();
         attempt = start.attempt();
- if (attempt.isContinuation()) {
- decidedEpoch = recoveryPoint.getHighestCommit().epoch();
- return;
- }
+        if (attempt.isContinuation()) {
+            decidedEpoch = recoveryPoint.getHighestCommit().epoch();
+            return;
+        }
         recoveryPoint = recoveryPoint
                 .withoutSources(job.listUncheckpointedSources())
                 .withPositions(attempt.partitions().stream()

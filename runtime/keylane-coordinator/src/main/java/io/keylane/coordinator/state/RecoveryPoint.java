@@ -55,7 +55,8 @@ public record RecoveryPoint(
         long earlierOutputEpoch,
         @Nullable EpochVector vector,
         long epochOffset,
-        @Nullable LogReplay replay, int firstAttempt) {
+        @Nullable LogReplay replay,
+        int firstAttempt) {
 
     private record PartitionKey(String source, int partition) {}
 
@@ -73,7 +74,10 @@ public record RecoveryPoint(
                 List.of(),
                 List.of(),
                 0,
-                null, 0, null, 0);
+                null,
+                0,
+                null,
+                0);
     }
 
     /** Returns whether this is a checkpoint whose stored state has all effects of the input up to {@code positions}. */
@@ -201,14 +205,18 @@ public record RecoveryPoint(
                 Math.max(publishedEpoch, completion.publishedEpoch()),
                 findFinalEpoch(completion),
                 summary == null ? null : getEventTime().advanceTo(summary, attempt.keyGroupOwners(), watermarks),
-                checkpoint.attempt() == attempt.number() || attempt.isContinuation() ? earlierRecordCounts : getRecordCounts(),
+                checkpoint.attempt() == attempt.number() || attempt.isContinuation()
+                        ? earlierRecordCounts
+                        : getRecordCounts(),
                 summary == null ? List.of() : summary.recordCounts(),
                 completion.streams(),
                 getLastOutputEpoch(),
                 completion.workerEpochs().isEmpty() ? null : attempt.createVector(completion.workerEpochs()),
                 newEpochOffset,
                 completion.isReplayStep()
-                        ? Objects.requireNonNull(findPendingReplay()).withPositions(completion.replayPositions()) : null, attempt.lanes() == null ? 0 : attempt.lanes().firstAttempt());
+                        ? Objects.requireNonNull(findPendingReplay()).withPositions(completion.replayPositions())
+                        : null,
+                attempt.lanes() == null ? 0 : attempt.lanes().firstAttempt());
     }
 
     /** Returns the recovery point at an editor's commit. */
@@ -226,7 +234,10 @@ public record RecoveryPoint(
                 attemptRecordCounts,
                 List.of(),
                 getLastOutputEpoch(),
-                null, epochOffset, null, 0);
+                null,
+                epochOffset,
+                null,
+                0);
         return commit.maxWatermark() == null
                 ? committed
                 : committed.withLoweredWatermarks(commit.maxWatermark(), catalog);
@@ -246,7 +257,10 @@ public record RecoveryPoint(
                 List.of(),
                 List.of(),
                 0,
-                null, 0, null, 0);
+                null,
+                0,
+                null,
+                0);
     }
 
     RecoveryPoint withoutSources(List<String> sources) {
@@ -273,7 +287,9 @@ public record RecoveryPoint(
                 streams,
                 earlierOutputEpoch,
                 vector,
-                epochOffset, replay, firstAttempt);
+                epochOffset,
+                replay,
+                firstAttempt);
     }
 
     RecoveryPoint withAllOutputPublished(List<StreamPosition> finalStreams) {
@@ -291,7 +307,9 @@ public record RecoveryPoint(
                 finalStreams,
                 getLastOutputEpoch(),
                 vector,
-                epochOffset, replay, firstAttempt);
+                epochOffset,
+                replay,
+                firstAttempt);
     }
 
     /** Returns this point with the lowest watermark for all operators except {@code keptOperators}. */
@@ -333,7 +351,9 @@ public record RecoveryPoint(
                 streams,
                 earlierOutputEpoch,
                 vector,
-                epochOffset, replay, firstAttempt);
+                epochOffset,
+                replay,
+                firstAttempt);
     }
 
     private static long[] createLowestWatermarks(int keyGroupCount) {

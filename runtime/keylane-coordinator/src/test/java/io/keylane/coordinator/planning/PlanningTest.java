@@ -94,7 +94,8 @@ final class PlanningTest {
                 Map.of(),
                 List.of(),
                 Map.of(),
-                "", null);
+                "",
+                null);
 
         TaskLayout layout = SurvivorLayout.planLayout(
                 previous,

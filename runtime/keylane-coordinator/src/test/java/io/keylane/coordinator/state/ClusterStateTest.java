@@ -247,7 +247,8 @@ final class ClusterStateTest {
                 Map.of(),
                 List.of(),
                 Map.of(),
-                "", null);
+                "",
+                null);
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 

@@ -1,24 +1,24 @@
 package io.keylane.engine.exchange;
 
-import java.util.Arrays;
-import java.util.Objects;
-import io.keylane.protocol.EpochVector;
-import io.keylane.protocol.runtime.Transport;
-import java.util.HashMap;
 import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.source.WatermarkEncoding;
+import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.Transport;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +48,14 @@ public final class Exchange implements ReplayTarget {
 
     private TaskLocations locations;
     private final int workerIndex;
- private final int exchangeIndex;
- private final Transport transport;
+    private final int exchangeIndex;
+    private final Transport transport;
 
- /** By moved peer, its new elements that wait while the last epochs of its former process are read from the log. */
- private final Map<Integer, List<StreamElement>> deferredElements = new HashMap<>();
+    /** By moved peer, its new elements that wait while the last epochs of its former process are read from the log. */
+    private final Map<Integer, List<StreamElement>> deferredElements = new HashMap<>();
 
- /** By worker. A moved lane, and its senders, repeat epochs. */
- private final long[] lastBarrierEpochs;
-
+    /** By worker. A moved lane, and its senders, repeat epochs. */
+    private final long[] lastBarrierEpochs;
 
     private final List<PeerBuffer> buffers = new ArrayList<>();
     private final Map<Integer, PeerStream> streamsByWorkerIndex = new LinkedHashMap<>();
@@ -75,7 +74,7 @@ public final class Exchange implements ReplayTarget {
     private EventLoop.@Nullable ScheduledAction flushTimer;
     private @Nullable AdmissionTokenRing ring;
     private Runnable onGrant = () -> {};
- private Runnable onBarrier = () -> {};
+    private Runnable onBarrier = () -> {};
     private boolean isReplaying;
     private boolean isDueFlushScheduled;
     private boolean isClosed;
@@ -101,8 +100,8 @@ public final class Exchange implements ReplayTarget {
         this.locations = new TaskLocations(assignment.workers());
         this.settings = settings;
         this.workerIndex = workerIndex;
- this.exchangeIndex = exchangeIndex;
- this.transport = environment.getTransport();
+        this.exchangeIndex = exchangeIndex;
+        this.transport = environment.getTransport();
         commitWait = new CommitWait(loop);
         credit = new ExchangeCredit(
                 loop,
@@ -120,10 +119,10 @@ public final class Exchange implements ReplayTarget {
         delivery = new TaskDelivery(locations, localTasks, firstEpoch);
         inbox = isElastic ? new ExchangeInbox(locations, workerIndex, flowCount, delivery) : null;
         if (inbox != null && assignment.isContinuation()) {
- inbox.inheritCursors(Objects.requireNonNull(assignment.parentVector()));
- }
- lastBarrierEpochs = new long[locations.getWorkerCount()];
- Arrays.fill(lastBarrierEpochs, firstEpoch - 1);
+            inbox.inheritCursors(Objects.requireNonNull(assignment.parentVector()));
+        }
+        lastBarrierEpochs = new long[locations.getWorkerCount()];
+        Arrays.fill(lastBarrierEpochs, firstEpoch - 1);
         for (int peerIndex = 0; peerIndex < locations.getWorkerCount(); peerIndex++) {
             addPeer(assignment, peerIndex, flowCount);
         }
@@ -158,7 +157,9 @@ public final class Exchange implements ReplayTarget {
     }
 
     /** Lets a replay send records from the exchange log of an earlier attempt. It must precede the tasks' output. */
-    public void connectReplay(Runnable grantListener, Runnable barrierListener) { onGrant = grantListener; onBarrier = barrierListener;
+    public void connectReplay(Runnable grantListener, Runnable barrierListener) {
+        onGrant = grantListener;
+        onBarrier = barrierListener;
         isReplaying = true;
     }
 
@@ -205,49 +206,58 @@ public final class Exchange implements ReplayTarget {
     }
 
     /**
- * Continues both directions with the new process of the lane that {@code continuation} moves. The committed epochs must be those of its
- * parent. Returns false if a local epoch depends on records that the lane has not committed.
- */
- public boolean tryReplacePeer(ControlMessage.Assignment continuation, LoggedEpochs reader) {
- ExchangeInbox epochs = Objects.requireNonNull(inbox);
- int peerIndex = Objects.requireNonNull(continuation.lanes()).findMovedIndex();
- long intactEpoch = epochs.getIntactEpoch(peerIndex);
- if (epochs.hasAdmittedAfter(peerIndex, intactEpoch) || deferredElements.containsKey(peerIndex)) {
- return false;
- }
- locations = new TaskLocations(continuation.workers());
- credit.restartPeer(peerIndex);
- for (StreamElement element : epochs.discardElementsAfter(peerIndex, intactEpoch)) {
- element.chunks().forEach(chunk -> credit.recordFormerChunk(peerIndex, chunk, true));
- }
- resendElements(continuation, peerIndex);
- List<StreamElement> deferred = new ArrayList<>();
- deferredElements.put(peerIndex, deferred);
- reader.readEpochs(peerIndex, intactEpoch, chunksByEpoch -> {
- for (long epoch = intactEpoch + 1; epoch <= continuation.parent().epoch(); epoch++) {
- List<RecordChunk> chunks = chunksByEpoch.getOrDefault(epoch, List.of());
- chunks.forEach(chunk -> credit.recordFormerChunk(peerIndex, chunk, false));
- epochs.addRecoveredEpoch(peerIndex, epoch, chunks);
- }
- deferredElements.remove(peerIndex);
- deferred.forEach(element -> epochs.addElement(peerIndex, element));
- });
- return true;
- }
+     * Continues both directions with the new process of the lane that {@code continuation} moves. The committed epochs must be those of its
+     * parent. Returns false if a local epoch depends on records that the lane has not committed.
+     */
+    public boolean tryReplacePeer(ControlMessage.Assignment continuation, LoggedEpochs reader) {
+        ExchangeInbox epochs = Objects.requireNonNull(inbox);
+        int peerIndex = Objects.requireNonNull(continuation.lanes()).findMovedIndex();
+        long intactEpoch = epochs.getIntactEpoch(peerIndex);
+        if (epochs.hasAdmittedAfter(peerIndex, intactEpoch) || deferredElements.containsKey(peerIndex)) {
+            return false;
+        }
+        locations = new TaskLocations(continuation.workers());
+        credit.restartPeer(peerIndex);
+        for (StreamElement element : epochs.discardElementsAfter(peerIndex, intactEpoch)) {
+            element.chunks().forEach(chunk -> credit.recordFormerChunk(peerIndex, chunk, true));
+        }
+        resendElements(continuation, peerIndex);
+        List<StreamElement> deferred = new ArrayList<>();
+        deferredElements.put(peerIndex, deferred);
+        reader.readEpochs(peerIndex, intactEpoch, chunksByEpoch -> {
+            for (long epoch = intactEpoch + 1; epoch <= continuation.parent().epoch(); epoch++) {
+                List<RecordChunk> chunks = chunksByEpoch.getOrDefault(epoch, List.of());
+                chunks.forEach(chunk -> credit.recordFormerChunk(peerIndex, chunk, false));
+                epochs.addRecoveredEpoch(peerIndex, epoch, chunks);
+            }
+            deferredElements.remove(peerIndex);
+            deferred.forEach(element -> epochs.addElement(peerIndex, element));
+        });
+        return true;
+    }
 
- private void resendElements(ControlMessage.Assignment continuation, int peerIndex) {
- EpochVector vector = Objects.requireNonNull(continuation.parentVector());
- long cursor = vector.workers().get(peerIndex).getCursor(workerIndex);
- List<StreamElement> elements = getStream(peerIndex).listElementsAfter(cursor);
- streamsByWorkerIndex.put(peerIndex, createStream(continuation, peerIndex));
- for (StreamElement element : elements) {
- element.chunks().forEach(credit::recordResentChunk);
- getStream(peerIndex).sendElement(new StreamElement(element.epoch(), element.chunks(), element.watermark(), element.closesEpoch(), credit.announceGrants(peerIndex), element.idleLimit(), ring == null ? null : ring.createToken(), element.epochBytes()));
- }
- flushInBatch(buffers.get(peerIndex));
- }
+    private void resendElements(ControlMessage.Assignment continuation, int peerIndex) {
+        EpochVector vector = Objects.requireNonNull(continuation.parentVector());
+        long cursor = vector.workers().get(peerIndex).getCursor(workerIndex);
+        List<StreamElement> elements = getStream(peerIndex).listElementsAfter(cursor);
+        streamsByWorkerIndex.put(peerIndex, createStream(continuation, peerIndex));
+        for (StreamElement element : elements) {
+            element.chunks().forEach(credit::recordResentChunk);
+            getStream(peerIndex)
+                    .sendElement(new StreamElement(
+                            element.epoch(),
+                            element.chunks(),
+                            element.watermark(),
+                            element.closesEpoch(),
+                            credit.announceGrants(peerIndex),
+                            element.idleLimit(),
+                            ring == null ? null : ring.createToken(),
+                            element.epochBytes()));
+        }
+        flushInBatch(buffers.get(peerIndex));
+    }
 
- /** Receives a message of this attempt. */
+    /** Receives a message of this attempt. */
     public void handleMessage(ExchangeMessage message) {
         PeerStream stream = streamsByWorkerIndex.get(message.sender().workerIndex());
         if (stream != null) {
@@ -290,25 +300,32 @@ public final class Exchange implements ReplayTarget {
     }
 
     private PeerStream createStream(ControlMessage.Assignment assignment, int peerIndex) {
- return new PeerStream(transport, assignment, workerIndex, exchangeIndex, peerIndex, () -> inbox == null ? 0 : inbox.getCommittedCursor(peerIndex), element -> receiveElement(peerIndex, element));
- }
+        return new PeerStream(
+                transport,
+                assignment,
+                workerIndex,
+                exchangeIndex,
+                peerIndex,
+                () -> inbox == null ? 0 : inbox.getCommittedCursor(peerIndex),
+                element -> receiveElement(peerIndex, element));
+    }
 
- private PeerStream getStream(int peerIndex) {
- return Objects.requireNonNull(streamsByWorkerIndex.get(peerIndex));
- }
+    private PeerStream getStream(int peerIndex) {
+        return Objects.requireNonNull(streamsByWorkerIndex.get(peerIndex));
+    }
 
- private void recordBarrier(int senderIndex, long epoch) {
- for (; lastBarrierEpochs[senderIndex] < epoch; lastBarrierEpochs[senderIndex]++) {
- credit.recordBarrier(senderIndex);
- }
- }
+    private void recordBarrier(int senderIndex, long epoch) {
+        for (; lastBarrierEpochs[senderIndex] < epoch; lastBarrierEpochs[senderIndex]++) {
+            credit.recordBarrier(senderIndex);
+        }
+    }
 
- private void addPeer(ControlMessage.Assignment assignment, int peerIndex, int flowCount) {
+    private void addPeer(ControlMessage.Assignment assignment, int peerIndex, int flowCount) {
 
         Consumer<StreamElement> destination = element -> receiveElement(peerIndex, element);
         if (peerIndex != workerIndex) {
             streamsByWorkerIndex.put(peerIndex, createStream(assignment, peerIndex));
- destination = element -> getStream(peerIndex).sendElement(element);
+            destination = element -> getStream(peerIndex).sendElement(element);
         }
         buffers.add(new PeerBuffer(
                 flowCount * locations.getTasks(peerIndex).length,
@@ -321,7 +338,8 @@ public final class Exchange implements ReplayTarget {
         if (ring != null && (element.token() != null || ring.isLimiting())) {
             ring.receiveToken(senderIndex, element.token());
         }
-        if (element.closesEpoch()) { recordBarrier(senderIndex, element.epoch());
+        if (element.closesEpoch()) {
+            recordBarrier(senderIndex, element.epoch());
         }
         element.chunks().forEach(chunk -> credit.recordReceivedChunk(senderIndex, chunk));
         credit.applyGrants(senderIndex, element.grants());
@@ -335,7 +353,11 @@ public final class Exchange implements ReplayTarget {
             inbox.alignEpochs(element.epoch());
         }
         List<StreamElement> deferred = deferredElements.get(senderIndex);
- if (deferred == null) { inbox.addElement(senderIndex, element); } else { deferred.add(element); }
+        if (deferred == null) {
+            inbox.addElement(senderIndex, element);
+        } else {
+            deferred.add(element);
+        }
     }
 
     private void flushInBatch(PeerBuffer buffer) {

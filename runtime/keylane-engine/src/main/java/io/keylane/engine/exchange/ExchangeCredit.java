@@ -1,6 +1,5 @@
 package io.keylane.engine.exchange;
 
-import java.util.concurrent.TimeUnit;
 import io.keylane.engine.flow.BufferGrant;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputBuffers;
@@ -11,6 +10,7 @@ import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -30,7 +30,7 @@ final class ExchangeCredit {
 
     private static final long INHERITED_BUFFER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
- private final EventLoop loop;
+    private final EventLoop loop;
     private final TaskLocations locations;
     private final List<? extends ExchangeReceiver> localTasks;
     private final int localTaskCount;
@@ -125,27 +125,28 @@ final class ExchangeCredit {
     }
 
     /** Starts the totals of both directions again, for a peer that has moved to another process. */
- void restartPeer(int peerIndex) {
- windows.forEach(window -> window.restartSender(peerIndex));
- outdatedPeers.set(peerIndex);
- for (OutputCredits credits : creditsByFlow) {
- for (int task : locations.getTasks(peerIndex)) {
- credits.restartReceiver(task);
- loop.schedule(INHERITED_BUFFER_NANOS, () -> credits.endInheritedBuffer(task));
- }
- }
- }
+    void restartPeer(int peerIndex) {
+        windows.forEach(window -> window.restartSender(peerIndex));
+        outdatedPeers.set(peerIndex);
+        for (OutputCredits credits : creditsByFlow) {
+            for (int task : locations.getTasks(peerIndex)) {
+                credits.restartReceiver(task);
+                loop.schedule(INHERITED_BUFFER_NANOS, () -> credits.endInheritedBuffer(task));
+            }
+        }
+    }
 
- void recordResentChunk(RecordChunk chunk) {
- creditsByFlow.get(chunk.flowIndex()).recordResentBytes(chunk.task(), PendingBytes.countChunk(chunk));
- }
+    void recordResentChunk(RecordChunk chunk) {
+        creditsByFlow.get(chunk.flowIndex()).recordResentBytes(chunk.task(), PendingBytes.countChunk(chunk));
+    }
 
- /** Records a chunk of the former process of a moved peer. */
- void recordFormerChunk(int senderIndex, RecordChunk chunk, boolean isDiscarded) {
- getWindow(locations.getLocalIndex(chunk.task()), chunk.flowIndex()).addFormerBytes(senderIndex, (isDiscarded ? -1 : 1) * PendingBytes.countChunk(chunk));
- }
+    /** Records a chunk of the former process of a moved peer. */
+    void recordFormerChunk(int senderIndex, RecordChunk chunk, boolean isDiscarded) {
+        getWindow(locations.getLocalIndex(chunk.task()), chunk.flowIndex())
+                .addFormerBytes(senderIndex, (isDiscarded ? -1 : 1) * PendingBytes.countChunk(chunk));
+    }
 
- /** Returns the grants for the next stream element to one worker. */
+    /** Returns the grants for the next stream element to one worker. */
     long[] announceGrants(int peerIndex) {
         if (buffers.updateBuffers(loop.getNanos())) {
             outdatedPeers.set(0, locations.getWorkerCount());

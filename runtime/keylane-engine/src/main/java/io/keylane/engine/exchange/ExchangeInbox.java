@@ -1,13 +1,13 @@
 package io.keylane.engine.exchange;
 
-import java.util.ArrayList;
-import io.keylane.protocol.WorkerEpoch;
-import io.keylane.protocol.EpochVector;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.source.WatermarkEncoding;
+import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.WorkerEpoch;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -36,8 +36,8 @@ final class ExchangeInbox {
         long committedEpoch;
         long cursor;
 
- /** That of the last admitted element. Only an aligned epoch admits a part of an epoch. */
- long admittedEpoch;
+        /** That of the last admitted element. Only an aligned epoch admits a part of an epoch. */
+        long admittedEpoch;
 
         long watermark = Long.MIN_VALUE;
         long idleLimit = WatermarkEncoding.NO_IDLE_LIMIT;
@@ -57,9 +57,9 @@ final class ExchangeInbox {
     private final ArrayDeque<int[]> cursorLags = new ArrayDeque<>();
 
     /** The last committed local epoch, and the later closed ones. */
- private final ArrayDeque<WorkerEpoch> closedEpochs = new ArrayDeque<>();
+    private final ArrayDeque<WorkerEpoch> closedEpochs = new ArrayDeque<>();
 
- private long alignedEpoch;
+    private long alignedEpoch;
 
     /** Whether a committed epoch waits for the limit of a task. */
     private boolean isAtLimit;
@@ -79,50 +79,52 @@ final class ExchangeInbox {
     }
 
     /** Continues a moved lane at its committed cursors, without an aligned epoch. */
- void inheritCursors(EpochVector vector) {
- alignedEpoch = 0;
- for (int index = 0; index < senders.size(); index++) {
- Sender sender = senders.get(index);
- sender.cursor = vector.workers().get(workerIndex).getCursor(index);
- sender.receivedEpoch = sender.cursor;
- }
- }
+    void inheritCursors(EpochVector vector) {
+        alignedEpoch = 0;
+        for (int index = 0; index < senders.size(); index++) {
+            Sender sender = senders.get(index);
+            sender.cursor = vector.workers().get(workerIndex).getCursor(index);
+            sender.receivedEpoch = sender.cursor;
+        }
+    }
 
- long getCommittedCursor(int senderIndex) {
- WorkerEpoch first = closedEpochs.peekFirst();
- return first == null || first.epoch() > senders.get(workerIndex).committedEpoch ? 0 : first.getCursor(senderIndex);
- }
+    long getCommittedCursor(int senderIndex) {
+        WorkerEpoch first = closedEpochs.peekFirst();
+        return first == null || first.epoch() > senders.get(workerIndex).committedEpoch
+                ? 0
+                : first.getCursor(senderIndex);
+    }
 
- /** Returns the sender's last epoch that is committed and has arrived whole. */
- long getIntactEpoch(int senderIndex) {
- return Math.min(senders.get(senderIndex).committedEpoch, senders.get(senderIndex).receivedEpoch);
- }
+    /** Returns the sender's last epoch that is committed and has arrived whole. */
+    long getIntactEpoch(int senderIndex) {
+        return Math.min(senders.get(senderIndex).committedEpoch, senders.get(senderIndex).receivedEpoch);
+    }
 
- boolean hasAdmittedAfter(int senderIndex, long epoch) {
- return senders.get(senderIndex).admittedEpoch > epoch;
- }
+    boolean hasAdmittedAfter(int senderIndex, long epoch) {
+        return senders.get(senderIndex).admittedEpoch > epoch;
+    }
 
- /** Removes and returns the sender's elements after {@code epoch}. */
- List<StreamElement> discardElementsAfter(int senderIndex, long epoch) {
- Sender sender = senders.get(senderIndex);
- List<StreamElement> discarded = new ArrayList<>();
- while (!sender.elements.isEmpty() && sender.elements.getLast().epoch() > epoch) {
- discarded.add(sender.elements.removeLast());
- }
- sender.receivedEpoch = epoch;
- return discarded;
- }
+    /** Removes and returns the sender's elements after {@code epoch}. */
+    List<StreamElement> discardElementsAfter(int senderIndex, long epoch) {
+        Sender sender = senders.get(senderIndex);
+        List<StreamElement> discarded = new ArrayList<>();
+        while (!sender.elements.isEmpty() && sender.elements.getLast().epoch() > epoch) {
+            discarded.add(sender.elements.removeLast());
+        }
+        sender.receivedEpoch = epoch;
+        return discarded;
+    }
 
- /** Adds a whole epoch that leaves the sender's watermark unchanged. */
- void addRecoveredEpoch(int senderIndex, long epoch, List<RecordChunk> chunks) {
- Sender sender = senders.get(senderIndex);
- StreamElement last = sender.elements.peekLast();
- long watermark = last == null ? sender.watermark : last.watermark();
- long idleLimit = last == null ? sender.idleLimit : last.idleLimit();
- addElement(senderIndex, new StreamElement(epoch, chunks, watermark, true, new long[0], idleLimit, null, 0));
- }
+    /** Adds a whole epoch that leaves the sender's watermark unchanged. */
+    void addRecoveredEpoch(int senderIndex, long epoch, List<RecordChunk> chunks) {
+        Sender sender = senders.get(senderIndex);
+        StreamElement last = sender.elements.peekLast();
+        long watermark = last == null ? sender.watermark : last.watermark();
+        long idleLimit = last == null ? sender.idleLimit : last.idleLimit();
+        addElement(senderIndex, new StreamElement(epoch, chunks, watermark, true, new long[0], idleLimit, null, 0));
+    }
 
- void addElement(int senderIndex, StreamElement element) {
+    void addElement(int senderIndex, StreamElement element) {
         Sender sender = senders.get(senderIndex);
         if (element.closesEpoch()) {
             sender.receivedEpoch = element.epoch();
@@ -151,7 +153,7 @@ final class ExchangeInbox {
             Sender sender = senders.get(index);
             sender.committedEpoch = Math.max(sender.committedEpoch, getCommittedEpoch.applyAsLong(index));
         }
- closedEpochs.removeIf(closed -> closed.epoch() < senders.get(workerIndex).committedEpoch);
+        closedEpochs.removeIf(closed -> closed.epoch() < senders.get(workerIndex).committedEpoch);
         admitAllSenders();
     }
 
@@ -199,7 +201,7 @@ final class ExchangeInbox {
                 }
             }
             cursorLags.addLast(Arrays.stream(lags).allMatch(lag -> lag == 0) ? new int[0] : lags);
- closedEpochs.addLast(new WorkerEpoch(epoch, lags));
+            closedEpochs.addLast(new WorkerEpoch(epoch, lags));
             admitAllSenders();
         }
     }
@@ -260,6 +262,7 @@ final class ExchangeInbox {
         Sender sender = senders.get(senderIndex);
         while (!sender.elements.isEmpty() && sender.elements.getFirst().epoch() <= lastEpoch) {
             StreamElement element = sender.elements.removeFirst();
+            sender.admittedEpoch = element.epoch();
             sender.watermark = element.watermark();
             sender.idleLimit = element.idleLimit();
             if (element.closesEpoch()) {

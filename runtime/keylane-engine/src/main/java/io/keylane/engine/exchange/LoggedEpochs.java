@@ -1,9 +1,10 @@
 package io.keylane.engine.exchange;
 
-import java.util.Map;
-import java.util.List;
-import java.util.function.Consumer;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /** The exchange log, as the source of the committed epochs that one receiver lacks. */
 public interface LoggedEpochs {
     /** {@code onFinished} receives the chunks by epoch; at once, if the sender has committed nothing after {@code afterEpoch}. */

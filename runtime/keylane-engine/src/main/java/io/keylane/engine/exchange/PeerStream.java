@@ -1,13 +1,13 @@
 package io.keylane.engine.exchange;
 
 import io.keylane.protocol.message.ControlMessage;
-import java.util.function.LongSupplier;
-import java.util.List;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import io.keylane.protocol.runtime.Transport;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Both directions of the stream to one remote worker. The transport delivers its frames in order, unless a session reset
@@ -19,31 +19,41 @@ final class PeerStream {
     private final ExchangeMessage.Sender sender;
     private final String peerName;
     private final int peerIndex;
- private final LongSupplier getCommittedCursor;
- private final boolean retainsElements;
- private final Consumer<StreamElement> receiver;
+    private final LongSupplier getCommittedCursor;
+    private final boolean retainsElements;
+    private final Consumer<StreamElement> receiver;
 
- /** With local recovery, the sent elements that the peer may not have committed. */
- private final ArrayDeque<StreamElement> uncommittedElements = new ArrayDeque<>();
+    /** With local recovery, the sent elements that the peer may not have committed. */
+    private final ArrayDeque<StreamElement> uncommittedElements = new ArrayDeque<>();
 
     private final ArrayDeque<ExchangeMessage.Frame> unconfirmedFrames = new ArrayDeque<>();
     private long sentFrameCount;
     private long receivedFrameCount;
 
-    PeerStream(Transport transport, ControlMessage.Assignment assignment, int workerIndex, int exchangeIndex, int peerIndex, LongSupplier getCommittedCursor, Consumer<StreamElement> receiver) {
- int attempt = Math.max(assignment.getStartAttempt(workerIndex), assignment.getStartAttempt(peerIndex));
+    PeerStream(
+            Transport transport,
+            ControlMessage.Assignment assignment,
+            int workerIndex,
+            int exchangeIndex,
+            int peerIndex,
+            LongSupplier getCommittedCursor,
+            Consumer<StreamElement> receiver) {
+        int attempt = Math.max(assignment.getStartAttempt(workerIndex), assignment.getStartAttempt(peerIndex));
         this.transport = transport;
         this.sender = new ExchangeMessage.Sender(assignment.jobId(), attempt, workerIndex, exchangeIndex);
- this.peerName = assignment.workers().get(peerIndex).endpoint().name();
- this.peerIndex = peerIndex;
- this.getCommittedCursor = getCommittedCursor;
- this.retainsElements = assignment.lanes() != null;
+        this.peerName = assignment.workers().get(peerIndex).endpoint().name();
+        this.peerIndex = peerIndex;
+        this.getCommittedCursor = getCommittedCursor;
+        this.retainsElements = assignment.lanes() != null;
         this.receiver = receiver;
     }
 
     void sendElement(StreamElement element) {
-        var frame = new ExchangeMessage.Frame(sender, receivedFrameCount, sentFrameCount++, element, peerIndex, getCommittedCursor.getAsLong());
- if (retainsElements) { uncommittedElements.addLast(element); }
+        var frame = new ExchangeMessage.Frame(
+                sender, receivedFrameCount, sentFrameCount++, element, peerIndex, getCommittedCursor.getAsLong());
+        if (retainsElements) {
+            uncommittedElements.addLast(element);
+        }
         unconfirmedFrames.addLast(frame);
         transport.sendMessage(peerName, frame);
     }
@@ -55,18 +65,20 @@ final class PeerStream {
     }
 
     /** Returns the sent elements after the peer's committed {@code cursor}. */
- List<StreamElement> listElementsAfter(long cursor) {
- return uncommittedElements.stream().filter(element -> element.epoch() > cursor).toList();
- }
+    List<StreamElement> listElementsAfter(long cursor) {
+        return uncommittedElements.stream()
+                .filter(element -> element.epoch() > cursor)
+                .toList();
+    }
 
- void handleFrame(ExchangeMessage.Frame frame) {
- if (frame.sender().attempt() != sender.attempt() || frame.receiverIndex() != sender.workerIndex()) {
- return;
- }
- long cursor = frame.committedCursor();
- while (!uncommittedElements.isEmpty() && uncommittedElements.getFirst().epoch() <= cursor) {
- uncommittedElements.removeFirst();
- }
+    void handleFrame(ExchangeMessage.Frame frame) {
+        if (frame.sender().attempt() != sender.attempt() || frame.receiverIndex() != sender.workerIndex()) {
+            return;
+        }
+        long cursor = frame.committedCursor();
+        while (!uncommittedElements.isEmpty() && uncommittedElements.getFirst().epoch() <= cursor) {
+            uncommittedElements.removeFirst();
+        }
         while (!unconfirmedFrames.isEmpty()
                 && unconfirmedFrames.getFirst().sequenceNumber() < frame.receivedFrameCount()) {
             unconfirmedFrames.removeFirst();

@@ -14,8 +14,8 @@ public final class InputWindows {
     private final long[] finishedBytes;
     private final long[] announcedGrants;
 
- /** The part of {@code receivedBytes} from the sender's former processes, which its grant does not count. */
- private final long[] formerBytes;
+    /** The part of {@code receivedBytes} from the sender's former processes, which its grant does not count. */
+    private final long[] formerBytes;
 
     private final RecentShares shares;
     private long limitBytes;
@@ -26,7 +26,7 @@ public final class InputWindows {
         receivedBytes = new long[workerCount];
         finishedBytes = new long[workerCount];
         announcedGrants = new long[workerCount];
- formerBytes = new long[workerCount];
+        formerBytes = new long[workerCount];
         shares = new RecentShares(workerCount);
         limitBytes = initialBytes;
         Arrays.fill(announcedGrants, limitBytes / workerCount);
@@ -67,18 +67,19 @@ public final class InputWindows {
     /** Returns the sender's grant, which the caller must send to it. */
     public long announceGrant(int senderIndex) {
         announcedGrants[senderIndex] = finishedBytes[senderIndex] + computeWindowBytes(senderIndex);
-        return announcedGrants[senderIndex] - formerBytes[senderIndex]; }
+        return announcedGrants[senderIndex] - formerBytes[senderIndex];
+    }
 
- /** The sender has moved to another process, which counts its bytes from 0. */
- public void restartSender(int senderIndex) {
- formerBytes[senderIndex] = receivedBytes[senderIndex];
- }
+    /** The sender has moved to another process, which counts its bytes from 0. */
+    public void restartSender(int senderIndex) {
+        formerBytes[senderIndex] = receivedBytes[senderIndex];
+    }
 
- /** Adds recovered bytes of the sender's former process, or discarded ones if {@code byteCount} is negative. */
- public void addFormerBytes(int senderIndex, long byteCount) {
- receivedBytes[senderIndex] += byteCount;
- formerBytes[senderIndex] += byteCount;
- }
+    /** Adds recovered bytes of the sender's former process, or discarded ones if {@code byteCount} is negative. */
+    public void addFormerBytes(int senderIndex, long byteCount) {
+        receivedBytes[senderIndex] += byteCount;
+        formerBytes[senderIndex] += byteCount;
+    }
 
     /** Returns whether the grant needs a frame of its own, because the sender is running out or has far too much. */
     public boolean isGrantDue(int senderIndex) {

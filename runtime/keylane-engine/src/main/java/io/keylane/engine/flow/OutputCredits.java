@@ -23,8 +23,8 @@ public final class OutputCredits {
     private final long[] grants;
     private final BufferGrant[] bufferGrants;
 
- /** By task, the buffer that it had granted before its move. It starts with a backlog, but has measured no rate. */
- private final long[] inheritedBufferBytes;
+    /** By task, the buffer that it had granted before its move. It starts with a backlog, but has measured no rate. */
+    private final long[] inheritedBufferBytes;
 
     private final RecentShares shares;
 
@@ -54,7 +54,7 @@ public final class OutputCredits {
         this.maxCreditBytes = maxCreditBytes;
         sentBytes = new long[taskCount];
         grants = new long[taskCount];
- inheritedBufferBytes = new long[taskCount];
+        inheritedBufferBytes = new long[taskCount];
         bufferGrants = new BufferGrant[taskCount];
         shares = new RecentShares(taskCount);
         senderShares = new RecentShares(localTaskCount);
@@ -77,21 +77,21 @@ public final class OutputCredits {
     }
 
     /** The task has moved to another process, which counts its bytes from 0. */
- public void restartReceiver(int receivingTask) {
- sentBytes[receivingTask] = 0;
- grants[receivingTask] = 0;
- inheritedBufferBytes[receivingTask] = bufferGrants[receivingTask].maxBytes();
- }
+    public void restartReceiver(int receivingTask) {
+        sentBytes[receivingTask] = 0;
+        grants[receivingTask] = 0;
+        inheritedBufferBytes[receivingTask] = bufferGrants[receivingTask].maxBytes();
+    }
 
- public void recordResentBytes(int receivingTask, long byteCount) {
- sentBytes[receivingTask] += byteCount;
- }
+    public void recordResentBytes(int receivingTask, long byteCount) {
+        sentBytes[receivingTask] += byteCount;
+    }
 
- public void endInheritedBuffer(int receivingTask) {
- inheritedBufferBytes[receivingTask] = 0;
- }
+    public void endInheritedBuffer(int receivingTask) {
+        inheritedBufferBytes[receivingTask] = 0;
+    }
 
- public void setGrant(int receivingTask, long totalBytes) {
+    public void setGrant(int receivingTask, long totalBytes) {
         grants[receivingTask] = totalBytes;
     }
 
@@ -102,7 +102,9 @@ public final class OutputCredits {
     /** Returns the unused part of one task's grants, which is negative if they are exceeded. */
     public long getFreeBytes(int receivingTask) {
         return grants[receivingTask]
-                + Math.max(inheritedBufferBytes[receivingTask], bufferGrants[receivingTask].computeUsableBytes(getWaitNanos.applyAsLong(receivingTask)))
+                + Math.max(
+                        inheritedBufferBytes[receivingTask],
+                        bufferGrants[receivingTask].computeUsableBytes(getWaitNanos.applyAsLong(receivingTask)))
                 - sentBytes[receivingTask];
     }
 

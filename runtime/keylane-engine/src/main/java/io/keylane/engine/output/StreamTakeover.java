@@ -253,12 +253,14 @@ final class StreamTakeover {
         return throughEpoch;
     }
 
-/** A lane writes the attempt that has started it, also in the continuations of that attempt. */
- private boolean isOfParentAttempt(StreamProgress progress) {
- return progress.attempt() >= getFirstAttempt() && progress.attempt() <= parent.attempt();
- }
+    /** A lane writes the attempt that has started it, also in the continuations of that attempt. */
+    private boolean isOfParentAttempt(StreamProgress progress) {
+        return progress.attempt() >= getFirstAttempt() && progress.attempt() <= parent.attempt();
+    }
 
- private int getFirstAttempt() {
- return assignment.takeover().firstAttempt() == 0 ? parent.attempt() : assignment.takeover().firstAttempt();
- }
+    private int getFirstAttempt() {
+        return assignment.takeover().firstAttempt() == 0
+                ? parent.attempt()
+                : assignment.takeover().firstAttempt();
+    }
 }

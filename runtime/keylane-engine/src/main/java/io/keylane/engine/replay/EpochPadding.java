@@ -1,6 +1,5 @@
 package io.keylane.engine.replay;
 
-import java.util.function.IntConsumer;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,8 +35,12 @@ public final class EpochPadding {
     }
 
     /** {@code onDurable} receives the placement version when the shards of one former worker are padded. */
- public void padShards(
-            ClientContext context, ControlMessage.Assignment assignment, IntStream shards, MeterRegistry registry, IntConsumer onDurable) {
+    public void padShards(
+            ClientContext context,
+            ControlMessage.Assignment assignment,
+            IntStream shards,
+            MeterRegistry registry,
+            IntConsumer onDurable) {
         if (assignment.parentVector() == null) {
             return;
         }
@@ -53,7 +57,11 @@ public final class EpochPadding {
                     registry);
             stagers.add(stager);
             for (long epoch = parent.epoch() + 1; epoch <= assignment.parent().epoch(); epoch++) {
-                stager.stageEpoch(epoch, Long.MIN_VALUE, segments, epoch == assignment.parent().epoch() ? onDurable : placementVersion -> {});
+                stager.stageEpoch(
+                        epoch,
+                        Long.MIN_VALUE,
+                        segments,
+                        epoch == assignment.parent().epoch() ? onDurable : placementVersion -> {});
             }
         });
     }

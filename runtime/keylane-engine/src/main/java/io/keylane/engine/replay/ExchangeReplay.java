@@ -1,8 +1,8 @@
 package io.keylane.engine.replay;
 
-import io.keylane.engine.exchange.ReplayTarget;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.exchange.ReplayTarget;
 import io.keylane.engine.flow.AdmissionTokenRing;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.RecordLocation;

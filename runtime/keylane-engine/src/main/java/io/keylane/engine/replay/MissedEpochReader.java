@@ -1,19 +1,20 @@
 package io.keylane.engine.replay;
 
+import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.exchange.LoggedEpochs;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.stateclient.PageReader;
-import java.util.function.Consumer;
-import java.util.Objects;
-import io.keylane.protocol.message.ControlMessage;
-import io.keylane.engine.epoch.OutboxCodec;
-import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
-import java.util.Map;
-import io.keylane.protocol.message.StorageMessage;
-import java.util.ArrayList;
 import io.keylane.protocol.EpochVector;
-import java.util.List;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.stateclient.PageReader;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
 /**
  * Reads from the exchange log the committed epochs of a moved lane whose frames have not reached one receiver.
  *
@@ -65,7 +66,8 @@ public final class MissedEpochReader implements LoggedEpochs {
             if (chunk.receiverIndex() == receiverIndex) {
                 List<LoggedRecord> records = LoggedRecord.splitChunk(chunk.records(), chunk.flowIndex());
                 int task = owners[records.get(0).keyHash() % owners.length];
-                chunksByEpoch.computeIfAbsent(outbox.epoch(), unused -> new ArrayList<>())
+                chunksByEpoch
+                        .computeIfAbsent(outbox.epoch(), unused -> new ArrayList<>())
                         .add(new RecordChunk(task, outbox.epoch(), chunk.records(), records.size(), chunk.flowIndex()));
             }
         }

@@ -39,8 +39,7 @@ public final class ParentFloorTransport implements Transport {
                             nodeName, new ReadRequest(read.client(), floor, reads.toByteArray())));
         } else if (message instanceof ScanRequest scan && scan.floor().equals(assignment.parent())) {
             transport.sendMessage(
-                    nodeName,
-                    scan.withClientAndFloor(scan.client(), assignment.getShardParent(scan.shard())));
+                    nodeName, scan.withClientAndFloor(scan.client(), assignment.getShardParent(scan.shard())));
         } else {
             transport.sendMessage(nodeName, message);
         }

@@ -75,7 +75,7 @@ public final class EpochStager {
         this.shards = shards;
         this.jobShardCount = placement.getShardCount();
         this.lastCheckpoint = parent;
- this.currentPlacement = placement;
+        this.currentPlacement = placement;
         updatePlacement(placement);
     }
 
@@ -163,25 +163,34 @@ public final class EpochStager {
     }
 
     /** Stages the epochs after the committed {@code parent} again, as those of {@code attempt}. Each is reported as durable again. */
- public void restageEpochs(int attempt, CheckpointId parent) {
- var client = new StorageMessage.Client(context.client().jobId(), attempt, context.client().index());
- context = new ClientContext(context.loop(), context.transport(), client, context.settings());
- List<StagedEpoch> formerEpochs = List.copyOf(retainedEpochs);
- retainedEpochs.clear();
- undurableEpochs.clear();
- writersByNode.clear();
- lastCheckpoint = parent;
- for (StagedEpoch former : formerEpochs) {
- var checkpoint = new CheckpointId(attempt, former.getEpoch());
- retainedEpochs.addLast(new StagedEpoch(checkpoint, lastCheckpoint, commonCommit, former.watermark(), former.blocks(), former.largeSegments(), context.loop().getNanos(), former.onDurable()));
- lastCheckpoint = checkpoint;
- }
- undurableEpochs.addAll(retainedEpochs);
- updatePlacement(currentPlacement);
- scheduleCheck();
- }
+    public void restageEpochs(int attempt, CheckpointId parent) {
+        var client = new StorageMessage.Client(
+                context.client().jobId(), attempt, context.client().index());
+        context = new ClientContext(context.loop(), context.transport(), client, context.settings());
+        List<StagedEpoch> formerEpochs = List.copyOf(retainedEpochs);
+        retainedEpochs.clear();
+        undurableEpochs.clear();
+        writersByNode.clear();
+        lastCheckpoint = parent;
+        for (StagedEpoch former : formerEpochs) {
+            var checkpoint = new CheckpointId(attempt, former.getEpoch());
+            retainedEpochs.addLast(new StagedEpoch(
+                    checkpoint,
+                    lastCheckpoint,
+                    commonCommit,
+                    former.watermark(),
+                    former.blocks(),
+                    former.largeSegments(),
+                    context.loop().getNanos(),
+                    former.onDurable()));
+            lastCheckpoint = checkpoint;
+        }
+        undurableEpochs.addAll(retainedEpochs);
+        updatePlacement(currentPlacement);
+        scheduleCheck();
+    }
 
- /** Releases all segments. No further epoch is reported. */
+    /** Releases all segments. No further epoch is reported. */
     public void close() {
         completeCheckpoint(Long.MAX_VALUE);
         undurableEpochs.clear();

@@ -1,19 +1,19 @@
 package io.keylane.engine.worker;
 
-import io.keylane.protocol.CheckpointId;
-import java.util.Objects;
-import io.keylane.engine.replay.MissedEpochReader;
-import io.keylane.protocol.EpochVector;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.output.Publisher;
+import io.keylane.engine.replay.MissedEpochReader;
 import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +75,8 @@ final class Attempt {
                         new TaskEventRelay(group, this, localIndex, exchangeIndex, log),
                 new PublisherEvents(),
                 this::handleDurableEpoch,
-                this::requestTrigger, host);
+                this::requestTrigger,
+                host);
         isReplaying = assignment.replay() != null;
         router = new AttemptRouter(context.environment().getTransport(), components);
         reporter = new AttemptReporter(this, components, context.job());
@@ -88,7 +89,11 @@ final class Attempt {
         router.registerEndpoints();
         components.publisher.start();
         components.padding.padShards(
-                components.clientContext, assignment, components.listKeyGroups(), context.registry(), this::handleDurablePadding);
+                components.clientContext,
+                assignment,
+                components.listKeyGroups(),
+                context.registry(),
+                this::handleDurablePadding);
         if (components.replay != null) {
             components.tasks.forEach(task -> task.setReplaying(true));
             components.replay.scheduleRecords();
@@ -96,33 +101,41 @@ final class Attempt {
     }
 
     private void handleDurablePadding(int placementVersion) {
- if (assignment.isContinuation()) {
- components.collector.acknowledgePadding(assignment, workerIndex, placementVersion);
- onReportChanged.run();
- }
- }
+        if (assignment.isContinuation()) {
+            components.collector.acknowledgePadding(assignment, workerIndex, placementVersion);
+            onReportChanged.run();
+        }
+    }
 
- /** Adopts the number of {@code next} and returns true, if that continues this lane. */
- boolean tryContinue(ControlMessage.Assignment next) {
- if (!next.isContinuation() || next.jobId() != assignment.jobId() || next.attempt() != getNumber() + 1 || next.getStartAttempt(workerIndex) != assignment.attempt()) {
- return false;
- }
- EpochVector vector = Objects.requireNonNull(next.parentVector());
- CheckpointId parent = next.getStreamParent(workerIndex);
- next.workers().forEach(worker -> context.environment().getTransport().registerEndpoint(worker.endpoint()));
- components.lane.addContinuation(next.attempt(), parent.epoch());
- components.padding.close();
- completeEpochs(parent.epoch());
- components.collector.restageEpochs(next.attempt(), parent);
- getExchange(0).raiseCommittedEpochs(vector::getWorkerEpoch);
- if (!getExchange(0).tryReplacePeer(next, new MissedEpochReader(next, workerIndex, components.outboxReader))) {
- components.collector.withdrawAcknowledgments();
- recordFailure(new Failure(false, "All workers restart, because an open epoch has uncommitted records of a moved worker", "", -1, -1));
- }
- return true;
- }
+    /** Adopts the number of {@code next} and returns true, if that continues this lane. */
+    boolean tryContinue(ControlMessage.Assignment next) {
+        if (!next.isContinuation()
+                || next.jobId() != assignment.jobId()
+                || next.attempt() != getNumber() + 1
+                || next.getStartAttempt(workerIndex) != assignment.attempt()) {
+            return false;
+        }
+        EpochVector vector = Objects.requireNonNull(next.parentVector());
+        CheckpointId parent = next.getStreamParent(workerIndex);
+        next.workers().forEach(worker -> context.environment().getTransport().registerEndpoint(worker.endpoint()));
+        components.lane.addContinuation(next.attempt(), parent.epoch());
+        components.padding.close();
+        completeEpochs(parent.epoch());
+        components.collector.restageEpochs(next.attempt(), parent);
+        getExchange(0).raiseCommittedEpochs(vector::getWorkerEpoch);
+        if (!getExchange(0).tryReplacePeer(next, new MissedEpochReader(next, workerIndex, components.outboxReader))) {
+            components.collector.withdrawAcknowledgments();
+            recordFailure(new Failure(
+                    false,
+                    "All workers restart, because an open epoch has uncommitted records of a moved worker",
+                    "",
+                    -1,
+                    -1));
+        }
+        return true;
+    }
 
- void startTasks() {
+    void startTasks() {
         context.job().setSinkPartitionCounts(assignment.sinkPartitionCounts());
         if (isWarmUp) {
             context.job().alignSources(source -> ReaderAlignment.UNORDERED);

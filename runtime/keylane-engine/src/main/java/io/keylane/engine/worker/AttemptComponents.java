@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class AttemptComponents {
     static final int MAIN_LOOP_CLIENT_INDEX = -1;
 
- /** Is added to the storage client indexes of a guest. It exceeds each thread count. */
- private static final int GUEST_CLIENT_OFFSET = 2048;
+    /** Is added to the storage client indexes of a guest. It exceeds each thread count. */
+    private static final int GUEST_CLIENT_OFFSET = 2048;
 
     /** Creates the listener of one task and exchange. */
     interface RelayFactory {
@@ -41,8 +41,8 @@ final class AttemptComponents {
 
     final ControlMessage.Assignment assignment;
     final LaneEnvironment lane;
- final int clientOffset;
- final List<TaskGroup> groups;
+    final int clientOffset;
+    final List<TaskGroup> groups;
     final List<TaskHandle> tasks = new ArrayList<>();
 
     /** One, unless the job has chained keyed operators. */
@@ -68,11 +68,12 @@ final class AttemptComponents {
             RelayFactory relays,
             Publisher.Listener publisherListener,
             Consumer<List<TaskCheckpoint>> onDurableEpoch,
-            Runnable onReplaySent, AttemptHost host) {
+            Runnable onReplaySent,
+            AttemptHost host) {
         this.assignment = assignment;
         lane = new LaneEnvironment(context.environment(), assignment.attempt(), host.localReceiver());
- clientOffset = assignment.isGuest(workerIndex) ? GUEST_CLIENT_OFFSET : 0;
- Environment environment = assignment.lanes() == null ? context.environment() : lane;
+        clientOffset = assignment.isGuest(workerIndex) ? GUEST_CLIENT_OFFSET : 0;
+        Environment environment = assignment.lanes() == null ? context.environment() : lane;
         phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
         WorkerSettings settings = context.settings();
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
@@ -85,7 +86,12 @@ final class AttemptComponents {
                 .startAttempt(workerIndex, assignment.workers().size(), assignment.partitions());
         groups = IntStream.range(0, context.taskLoops().size())
                 .mapToObj(threadIndex -> new TaskGroup(
-                        context, assignment, environment.getTransport(), threadIndex, clientOffset + threadIndex, context.threads().countThreadTasks(threadIndex, taskCount)))
+                        context,
+                        assignment,
+                        environment.getTransport(),
+                        threadIndex,
+                        clientOffset + threadIndex,
+                        context.threads().countThreadTasks(threadIndex, taskCount)))
                 .toList();
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
             int localIndex = tasks.size();
@@ -122,7 +128,8 @@ final class AttemptComponents {
                     isElastic));
         }
         exchanges.get(0).connectTokenRing(largeRecords.getTokenRing());
-        var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), clientOffset + MAIN_LOOP_CLIENT_INDEX);
+        var client = new StorageMessage.Client(
+                assignment.jobId(), assignment.attempt(), clientOffset + MAIN_LOOP_CLIENT_INDEX);
         clientContext =
                 new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client());
         outboxReader = new PageReader(clientContext, assignment.placement());
@@ -162,7 +169,8 @@ final class AttemptComponents {
                 stager,
                 exchanges.get(0)::takeCursorLags,
                 replay == null ? () -> ExchangeReplay.Progress.NONE : replay::takeProgress,
-                onDurableEpoch, host.onReportChanged());
+                onDurableEpoch,
+                host.onReportChanged());
     }
 
     /** Returns the worker's key groups, in order. */

@@ -1,7 +1,8 @@
 package io.keylane.engine.worker;
 
-import java.util.function.Consumer;
 import io.keylane.protocol.message.ExchangeMessage;
+import java.util.function.Consumer;
+
 /**
  * The calls of an {@link Attempt} to its worker.
  *

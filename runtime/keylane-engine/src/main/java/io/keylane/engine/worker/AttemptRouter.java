@@ -59,13 +59,15 @@ final class AttemptRouter {
 
     void handleStorageResponse(String nodeName, StorageMessage response) {
         StorageMessage.Client client = response.client();
- int index = client.index()- components.clientOffset;
+        int index = client.index() - components.clientOffset;
         if (isSameAttempt(client.jobId(), client.attempt())) {
             if (index >= 0 && index < components.groups.size()) {
                 components.groups.get(index).passResponse(response);
             } else if (index == AttemptComponents.MAIN_LOOP_CLIENT_INDEX) {
                 components.outboxReader.handleResponse(response);
-                if (client.attempt() == components.lane.getAttempt()) { components.stager.handleResponse(nodeName, response); }
+                if (client.attempt() == components.lane.getAttempt()) {
+                    components.stager.handleResponse(nodeName, response);
+                }
                 components.padding.handleResponse(nodeName, response);
             }
         }
@@ -76,6 +78,8 @@ final class AttemptRouter {
     }
 
     private boolean isSameAttempt(int jobId, int attempt) {
-        return jobId == assignment.jobId() && attempt >= assignment.attempt() && attempt <= components.lane.getAttempt();
+        return jobId == assignment.jobId()
+                && attempt >= assignment.attempt()
+                && attempt <= components.lane.getAttempt();
     }
 }

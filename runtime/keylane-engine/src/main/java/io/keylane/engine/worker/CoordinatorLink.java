@@ -2,7 +2,6 @@ package io.keylane.engine.worker;
 
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
-import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.DirectiveRejection;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;

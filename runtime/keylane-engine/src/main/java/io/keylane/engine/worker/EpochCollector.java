@@ -1,12 +1,10 @@
 package io.keylane.engine.worker;
 
-import io.keylane.protocol.RecordCount;
-import io.keylane.protocol.CheckpointId;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import io.keylane.engine.replay.ExchangeReplay;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
@@ -14,8 +12,10 @@ import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class EpochCollector {
     private final Supplier<int[]> takeCursorLags;
     private final Supplier<ExchangeReplay.Progress> takeReplayProgress;
     private final Consumer<List<TaskCheckpoint>> onDurable;
- private final Runnable onRestaged;
+    private final Runnable onRestaged;
     private final List<ArrayDeque<TaskCheckpoint>> checkpointsByTask = new ArrayList<>();
     private final List<EpochAcknowledgment> acknowledgments = new ArrayList<>();
 
@@ -40,14 +40,14 @@ final class EpochCollector {
     private long nextStagedEpoch;
     private long nextEpoch;
 
- /** The last epoch that is durable under the current attempt number. */
- private long durableEpoch;
+    /** The last epoch that is durable under the current attempt number. */
+    private long durableEpoch;
 
- /** What the lane had counted in its former processes. */
- private final List<RecordCount> inheritedCounts;
+    /** What the lane had counted in its former processes. */
+    private final List<RecordCount> inheritedCounts;
 
     private boolean isReplayCommitted;
- private boolean isWithdrawn;
+    private boolean isWithdrawn;
     private @Nullable EpochAcknowledgment committedAcknowledgment;
     private List<SourcePosition> completedPositions = List.of();
 
@@ -58,8 +58,9 @@ final class EpochCollector {
             EpochStager stager,
             Supplier<int[]> takeCursorLags,
             Supplier<ExchangeReplay.Progress> takeReplayProgress,
-            Consumer<List<TaskCheckpoint>> onDurable, Runnable onRestaged) {
- this.onRestaged = onRestaged;
+            Consumer<List<TaskCheckpoint>> onDurable,
+            Runnable onRestaged) {
+        this.onRestaged = onRestaged;
         this.stager = stager;
         this.onDurable = onDurable;
         this.takeCursorLags = takeCursorLags;
@@ -67,7 +68,9 @@ final class EpochCollector {
         isElastic = assignment.isElastic();
         nextStagedEpoch = assignment.parent().epoch() + 1;
         nextEpoch = nextStagedEpoch;
- inheritedCounts = assignment.isContinuation() ? getMovedAcknowledgment(assignment).summary().recordCounts() : List.of();
+        inheritedCounts = assignment.isContinuation()
+                ? getMovedAcknowledgment(assignment).summary().recordCounts()
+                : List.of();
         for (int localIndex = 0; localIndex < taskCount; localIndex++) {
             checkpointsByTask.add(new ArrayDeque<>());
         }
@@ -86,27 +89,34 @@ final class EpochCollector {
     }
 
     /** Acknowledges the empty epochs of a moved lane, so that the others can commit before its tasks have started. */
- void acknowledgePadding(ControlMessage.Assignment assignment, int workerIndex, int placementVersion) {
- EpochAcknowledgment moved = getMovedAcknowledgment(assignment);
- long epoch = assignment.parent().epoch();
- int[] lags = IntStream.range(0, assignment.workers().size()).map(sender -> sender == workerIndex ? 0 : Math.toIntExact(epoch - moved.toWorkerEpoch().getCursor(sender))).toArray();
- committedAcknowledgment = new EpochAcknowledgment(epoch, placementVersion, moved.positions(), moved.taskWatermarks(), moved.summary(), lags, new long[0]);
- }
+    void acknowledgePadding(ControlMessage.Assignment assignment, int workerIndex, int placementVersion) {
+        EpochAcknowledgment moved = getMovedAcknowledgment(assignment);
+        long epoch = assignment.parent().epoch();
+        int[] lags = IntStream.range(0, assignment.workers().size())
+                .map(sender -> sender == workerIndex
+                        ? 0
+                        : Math.toIntExact(epoch - moved.toWorkerEpoch().getCursor(sender)))
+                .toArray();
+        committedAcknowledgment = new EpochAcknowledgment(
+                epoch, placementVersion, moved.positions(), moved.taskWatermarks(), moved.summary(), lags, new long[0]);
+    }
 
- private static EpochAcknowledgment getMovedAcknowledgment(ControlMessage.Assignment assignment) {
- return Objects.requireNonNull(Objects.requireNonNull(assignment.lanes()).movedAcknowledgment());
- }
+    private static EpochAcknowledgment getMovedAcknowledgment(ControlMessage.Assignment assignment) {
+        return Objects.requireNonNull(Objects.requireNonNull(assignment.lanes()).movedAcknowledgment());
+    }
 
- /** Withdraws the acknowledgments after the committed {@code parent}, until their epochs are durable in {@code attempt}. */
- void restageEpochs(int attempt, CheckpointId parent) {
- durableEpoch = parent.epoch();
- stager.restageEpochs(attempt, parent);
- }
+    /** Withdraws the acknowledgments after the committed {@code parent}, until their epochs are durable in {@code attempt}. */
+    void restageEpochs(int attempt, CheckpointId parent) {
+        durableEpoch = parent.epoch();
+        stager.restageEpochs(attempt, parent);
+    }
 
- /** No further epoch may commit. */
- void withdrawAcknowledgments() { isWithdrawn = true; }
+    /** No further epoch may commit. */
+    void withdrawAcknowledgments() {
+        isWithdrawn = true;
+    }
 
- /** Later acknowledgments omit the positions of the replay. */
+    /** Later acknowledgments omit the positions of the replay. */
     void recordReplayCommit() {
         isReplayCommitted = true;
     }
@@ -128,7 +138,10 @@ final class EpochCollector {
 
     /** Returns the acknowledgments after the last committed one, and that one too if a partial checkpoint may repeat it. */
     List<EpochAcknowledgment> getAcknowledgments() {
-        return Stream.concat(Stream.ofNullable(isElastic ? committedAcknowledgment : null), acknowledgments.stream().filter(acknowledgment -> !isWithdrawn && acknowledgment.epoch() <= durableEpoch))
+        return Stream.concat(
+                        Stream.ofNullable(isElastic ? committedAcknowledgment : null),
+                        acknowledgments.stream()
+                                .filter(acknowledgment -> !isWithdrawn && acknowledgment.epoch() <= durableEpoch))
                 .toList();
     }
 
@@ -166,12 +179,13 @@ final class EpochCollector {
     }
 
     private void acknowledgeEpoch(List<TaskCheckpoint> checkpoints, int placementVersion) {
- durableEpoch = checkpoints.get(0).epoch();
- if (durableEpoch < nextEpoch) {
- acknowledgments.replaceAll(former -> former.epoch() == durableEpoch ? former.withPlacementVersion(placementVersion) : former);
- onRestaged.run();
- return;
- }
+        durableEpoch = checkpoints.get(0).epoch();
+        if (durableEpoch < nextEpoch) {
+            acknowledgments.replaceAll(
+                    former -> former.epoch() == durableEpoch ? former.withPlacementVersion(placementVersion) : former);
+            onRestaged.run();
+            return;
+        }
         List<SourcePosition> positions =
                 checkpoints.stream().flatMap(part -> part.positions().stream()).toList();
         acknowledgedPositions.addLast(positions);

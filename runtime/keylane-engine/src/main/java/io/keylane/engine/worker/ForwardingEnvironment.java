@@ -72,6 +72,8 @@ abstract class ForwardingEnvironment implements Environment, Transport {
         return environment.getEpochMillis();
     }
 
-@Override
- public boolean isLoopbackOnly() { return environment.getTransport().isLoopbackOnly(); }
+    @Override
+    public boolean isLoopbackOnly() {
+        return environment.getTransport().isLoopbackOnly();
+    }
 }

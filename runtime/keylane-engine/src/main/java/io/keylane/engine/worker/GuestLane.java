@@ -1,12 +1,13 @@
 package io.keylane.engine.worker;
 
-import io.keylane.protocol.runtime.Environment;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import io.keylane.protocol.message.ControlMessage;
-import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.task.TaskLimits;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A worker's second set of task slots, which runs the lane of a lost worker. It has its own threads, so that its start delays no other task.
  *
@@ -89,9 +90,12 @@ final class GuestLane {
                     environment,
                     job,
                     job.graphs().get(0).getDestination(),
-                    IntStream.range(0, hostContext.taskLoops().size()).mapToObj(index -> new TimedLoop(environment.createLoop("task-guest-" + index))).toList(),
+                    IntStream.range(0, hostContext.taskLoops().size())
+                            .mapToObj(index -> new TimedLoop(environment.createLoop("task-guest-" + index)))
+                            .toList(),
                     new EffectBudget(settings.maxEffectBytes(), job.graphs().size(), settings.heapBytes()),
-                    settings.withTaskLimits(limits.withStateCacheBytes(Math.max(1, limits.stateCacheBytes() / CACHE_DIVISOR))),
+                    settings.withTaskLimits(
+                            limits.withStateCacheBytes(Math.max(1, limits.stateCacheBytes() / CACHE_DIVISOR))),
                     hostContext.registry());
             offsetReporter = new OffsetReporter(context);
         }

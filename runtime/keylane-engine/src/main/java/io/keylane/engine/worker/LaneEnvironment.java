@@ -1,19 +1,21 @@
 package io.keylane.engine.worker;
 
-import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.Environment;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.keylane.protocol.message.ExchangeMessage;
-import io.keylane.protocol.message.Message;
+
 /**
  * Lets the parts of an {@link Attempt} outlive its number. Their reads get the number of the current continuation, and their floors that of
  * the one that has committed the epoch. Frames for the other lane of the process bypass the network. Any thread may send.
  */
 final class LaneEnvironment extends ForwardingEnvironment {
     /** The lane's epochs after {@code parentEpoch} belong to {@code attempt}. */
-    private record Continuation(int attempt, long parentEpoch, @Nullable Continuation previous) {}
+    private record Continuation(
+            int attempt, long parentEpoch, @Nullable Continuation previous) {}
 
     private final int startAttempt;
     private final Consumer<ExchangeMessage> localReceiver;
@@ -39,7 +41,8 @@ final class LaneEnvironment extends ForwardingEnvironment {
 
     @Override
     public void sendMessage(String nodeName, Message message) {
-        if (message instanceof ExchangeMessage frame && nodeName.equals(getEndpoint().name())) {
+        if (message instanceof ExchangeMessage frame
+                && nodeName.equals(getEndpoint().name())) {
             getMainLoop().execute(() -> localReceiver.accept(frame));
         } else {
             super.sendMessage(nodeName, latest == null ? message : renumberMessage(message));
@@ -48,11 +51,18 @@ final class LaneEnvironment extends ForwardingEnvironment {
 
     private Message renumberMessage(Message message) {
         if (message instanceof StorageMessage.ReadRequest read) {
-            return new StorageMessage.ReadRequest(renumberClient(read.client()), renumberFloor(read.floor()), read.reads());
+            return new StorageMessage.ReadRequest(
+                    renumberClient(read.client()), renumberFloor(read.floor()), read.reads());
         } else if (message instanceof StorageMessage.ScanRequest scan) {
             return scan.withClientAndFloor(renumberClient(scan.client()), renumberFloor(scan.floor()));
         } else if (message instanceof StorageMessage.OutboxRequest request) {
-            return new StorageMessage.OutboxRequest(renumberClient(request.client()), request.requestId(), request.shard(), request.afterEpoch(), request.through(), request.firstPartIndex());
+            return new StorageMessage.OutboxRequest(
+                    renumberClient(request.client()),
+                    request.requestId(),
+                    request.shard(),
+                    request.afterEpoch(),
+                    request.through(),
+                    request.firstPartIndex());
         }
         return message;
     }

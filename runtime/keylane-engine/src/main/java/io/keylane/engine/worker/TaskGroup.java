@@ -1,10 +1,10 @@
 package io.keylane.engine.worker;
 
-import io.keylane.protocol.runtime.Transport;
 import io.keylane.engine.replay.ParentFloorTransport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.Transport;
 import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.ReplicaReader;
 import java.util.function.Consumer;
@@ -20,7 +20,13 @@ final class TaskGroup {
     private final EventLoop loop;
     private final ReplicaReader reader;
 
-    TaskGroup(WorkerContext context, ControlMessage.Assignment assignment, Transport transport, int threadIndex, int clientIndex, int taskCount) {
+    TaskGroup(
+            WorkerContext context,
+            ControlMessage.Assignment assignment,
+            Transport transport,
+            int threadIndex,
+            int clientIndex,
+            int taskCount) {
         EventLoop mainLoop = context.environment().getMainLoop();
         EventLoop threadLoop = context.taskLoops().get(threadIndex);
         mainMailbox = new Mailbox(threadLoop, mainLoop, () -> {});

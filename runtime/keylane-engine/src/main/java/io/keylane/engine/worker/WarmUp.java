@@ -85,7 +85,18 @@ final class WarmUp {
                 .forEach(acknowledgment -> completed = new CheckpointId(attemptNumber, acknowledgment.epoch()));
         attempt.applyDirective(
                 new ControlMessage.WorkerDirective(
-                        0, 0, attemptNumber, completed.epoch() + 1, completed, false, 0, "", 0, new int[0], false, false),
+                        0,
+                        0,
+                        attemptNumber,
+                        completed.epoch() + 1,
+                        completed,
+                        false,
+                        0,
+                        "",
+                        0,
+                        new int[0],
+                        false,
+                        false),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

@@ -1,7 +1,7 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.chain.TaskFactory;
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.NodeEndpoint;
@@ -54,10 +54,10 @@ public final class Worker implements MessageHandler {
     private final WorkerTelemetry telemetry;
     private final HealthProbe health;
     private final OffsetReporter offsetReporter;
- private final AttemptHost host;
+    private final AttemptHost host;
 
- /** Null without local recovery. */
- private final @Nullable GuestLane guest;
+    /** Null without local recovery. */
+    private final @Nullable GuestLane guest;
 
     private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
@@ -90,11 +90,18 @@ public final class Worker implements MessageHandler {
             WorkerSettings settings,
             MeterRegistry registry,
             Consumer<String> onRefusal) {
- this(environment, coordinators, job, null, settings, registry, onRefusal);
- }
+        this(environment, coordinators, job, null, settings, registry, onRefusal);
+    }
 
- /** A second preparation of the job, {@code guestJob}, turns local recovery on. */
- public Worker(Environment environment, List<NodeEndpoint> coordinators, PreparedJob job, @Nullable PreparedJob guestJob, WorkerSettings settings, MeterRegistry registry, Consumer<String> onRefusal) {
+    /** A second preparation of the job, {@code guestJob}, turns local recovery on. */
+    public Worker(
+            Environment environment,
+            List<NodeEndpoint> coordinators,
+            PreparedJob job,
+            @Nullable PreparedJob guestJob,
+            WorkerSettings settings,
+            MeterRegistry registry,
+            Consumer<String> onRefusal) {
         List<TimedLoop> taskLoops = IntStream.range(0, Math.min(job.graphs().size(), settings.maxThreadCount()))
                 .mapToObj(threadIndex -> new TimedLoop(environment.createLoop("task-" + threadIndex)))
                 .toList();
@@ -108,9 +115,11 @@ public final class Worker implements MessageHandler {
                 registry);
         this.transport = environment.getTransport();
         this.link = new CoordinatorLink(environment, coordinators, this::createReports);
- host = new AttemptHost(link::scheduleReport, this::handleExchangeMessage);
- // All epochs of chained operators are aligned.
- guest = guestJob == null || TaskFactory.countExchanges(job.graphs().get(0)) > 1 ? null : new GuestLane(context, guestJob);
+        host = new AttemptHost(link::scheduleReport, this::handleExchangeMessage);
+        // All epochs of chained operators are aligned.
+        guest = guestJob == null || TaskFactory.countExchanges(job.graphs().get(0)) > 1
+                ? null
+                : new GuestLane(context, guestJob);
         this.onRefusal = onRefusal;
         this.membership = new Membership(environment.getMainLoop(), settings.membership());
         registration = new ControlMessage.WorkerRegistration(
@@ -129,7 +138,8 @@ public final class Worker implements MessageHandler {
                 job.listSequentialSources(),
                 job.boundaries(),
                 job.getDestinationId(),
-                job.computeExchangeFingerprint(), guest != null);
+                job.computeExchangeFingerprint(),
+                guest != null);
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
@@ -179,7 +189,9 @@ public final class Worker implements MessageHandler {
             offsetReporter.close();
             endAttempt();
             context.taskLoops().forEach(EventLoop::shutDown);
- if (guest != null) { guest.close(); }
+            if (guest != null) {
+                guest.close();
+            }
             if (discoveryLoop != null) {
                 discoveryLoop.shutDown();
             }
@@ -206,7 +218,8 @@ public final class Worker implements MessageHandler {
         } else if (message instanceof ControlMessage.Dismissal dismissal
                 && dismissal.incarnation() == registration.incarnation()) {
             membership.finishLeaving();
-        } else if (message instanceof ControlMessage.PlacementUpdate update) { forEachAttempt(lane -> lane.router.updatePlacement(update.jobId(), update.placement()));
+        } else if (message instanceof ControlMessage.PlacementUpdate update) {
+            forEachAttempt(lane -> lane.router.updatePlacement(update.jobId(), update.placement()));
         } else if (message instanceof HealthMessage healthMessage) {
             health.handleMessage(healthMessage);
         } else if (message instanceof ControlMessage.RegistrationRequest) {
@@ -223,7 +236,8 @@ public final class Worker implements MessageHandler {
         if (link.handleDisconnect(nodeName)) {
             // The whole cluster may be shutting down.
             membership.finishLeaving();
-        } else { forEachAttempt(lane -> lane.router.handleDisconnect(nodeName));
+        } else {
+            forEachAttempt(lane -> lane.router.handleDisconnect(nodeName));
         }
     }
 
@@ -244,21 +258,24 @@ public final class Worker implements MessageHandler {
     private void handleExchangeMessage(ExchangeMessage message) {
         if (message.sender().attempt() > lastAssignedAttempt) {
             earlyFrames.addLast(message);
-        } else { forEachAttempt(lane -> lane.router.handleExchangeMessage(message)); } }
+        } else {
+            forEachAttempt(lane -> lane.router.handleExchangeMessage(message));
+        }
+    }
 
- private void forEachAttempt(Consumer<Attempt> action) {
- if (attempt != null) {
- action.accept(attempt);
- }
- Attempt guestAttempt = findGuestAttempt();
- if (guestAttempt != null) {
- action.accept(guestAttempt);
- }
- }
+    private void forEachAttempt(Consumer<Attempt> action) {
+        if (attempt != null) {
+            action.accept(attempt);
+        }
+        Attempt guestAttempt = findGuestAttempt();
+        if (guestAttempt != null) {
+            action.accept(guestAttempt);
+        }
+    }
 
- private @Nullable Attempt findGuestAttempt() {
- return guest == null ? null : guest.findAttempt();
- }
+    private @Nullable Attempt findGuestAttempt() {
+        return guest == null ? null : guest.findAttempt();
+    }
 
     private void handleDirective(String senderName, ControlMessage.WorkerDirective directive) {
         ControlMessage.WorkerDirective newest = link.recordDirective(senderName, directive);
@@ -279,12 +296,16 @@ public final class Worker implements MessageHandler {
         if (directive.attempt() > highestKnownAttempt) {
             highestKnownAttempt = directive.attempt();
             earlyFrames.removeIf(frame -> frame.sender().attempt() < highestKnownAttempt);
- if (!directive.keepsTasks()) { endAttempt(); }
+            if (!directive.keepsTasks()) {
+                endAttempt();
+            }
             link.scheduleReport();
         } else if (attempt != null && directive.attempt() == lastAssignedAttempt) {
             attempt.applyDirective(directive, newest.isStopping());
             offsetReporter.reportPositions(attempt.takeCompletedPositions(), newest.isStopping());
- if (guest != null) { guest.applyDirective(directive, newest.isStopping()); }
+            if (guest != null) {
+                guest.applyDirective(directive, newest.isStopping());
+            }
         }
     }
 
@@ -297,20 +318,20 @@ public final class Worker implements MessageHandler {
         jobInstanceId = assignment.jobInstanceId();
         registration = registration.withAssignment();
         if (attempt != null && attempt.tryContinue(assignment)) {
- LOG.info("Continuing in attempt {}", assignment.attempt());
- startDiscovery(assignment);
- } else {
- endAttempt();
-        int workerIndex = findStartedLane(assignment, false);
-        if (workerIndex < 0) {
-            LOG.info("Standing by during attempt {}", assignment.attempt());
+            LOG.info("Continuing in attempt {}", assignment.attempt());
+            startDiscovery(assignment);
         } else {
-            startAttempt(assignment, workerIndex);
+            endAttempt();
+            int workerIndex = findStartedLane(assignment, false);
+            if (workerIndex < 0) {
+                LOG.info("Standing by during attempt {}", assignment.attempt());
+            } else {
+                startAttempt(assignment, workerIndex);
+            }
         }
- }
- if (guest != null) {
- guest.applyAssignment(assignment, findStartedLane(assignment, true), host);
- }
+        if (guest != null) {
+            guest.applyAssignment(assignment, findStartedLane(assignment, true), host);
+        }
         List<ExchangeMessage> frames = List.copyOf(earlyFrames);
         earlyFrames.clear();
         frames.forEach(this::handleExchangeMessage);
@@ -318,10 +339,12 @@ public final class Worker implements MessageHandler {
     }
 
     /** Returns the index of the lane that {@code assignment} starts in this process, or -1. */
- private int findStartedLane(ControlMessage.Assignment assignment, boolean isGuest) {
+    private int findStartedLane(ControlMessage.Assignment assignment, boolean isGuest) {
         for (int workerIndex = 0; workerIndex < assignment.workers().size(); workerIndex++) {
             ControlMessage.AssignedWorker worker = assignment.workers().get(workerIndex);
-            if (worker.incarnation() == registration.incarnation() && assignment.isGuest(workerIndex) == isGuest && assignment.getStartAttempt(workerIndex) == assignment.attempt()
+            if (worker.incarnation() == registration.incarnation()
+                    && assignment.isGuest(workerIndex) == isGuest
+                    && assignment.getStartAttempt(workerIndex) == assignment.attempt()
                     && worker.endpoint().name().equals(registration.endpoint().name())) {
                 return workerIndex;
             }
@@ -350,11 +373,17 @@ public final class Worker implements MessageHandler {
             newAttempt.startTasks();
         }
         startDiscovery(assignment);
- }
+    }
 
- private void startDiscovery(ControlMessage.Assignment assignment) {
- if (discovery != null) { discovery.close(); }
- discovery = new PartitionDiscovery(context, getDiscoveryLoop(), assignment, assignment.workers().get(0).incarnation() == registration.incarnation());
+    private void startDiscovery(ControlMessage.Assignment assignment) {
+        if (discovery != null) {
+            discovery.close();
+        }
+        discovery = new PartitionDiscovery(
+                context,
+                getDiscoveryLoop(),
+                assignment,
+                assignment.workers().get(0).incarnation() == registration.incarnation());
         discovery.start();
     }
 
@@ -379,7 +408,9 @@ public final class Worker implements MessageHandler {
     }
 
     private void endAttempt() {
- if (guest != null) { guest.endAttempt(); }
+        if (guest != null) {
+            guest.endAttempt();
+        }
         if (warmUp != null) {
             closingTaskCount += warmUp.close(this::handleTaskClosed);
             warmUp = null;
@@ -404,7 +435,7 @@ public final class Worker implements MessageHandler {
     /** No thread can be ended from outside, and no later attempt starts before the tasks have closed. */
     private void exitIfTaskIsBlocked() {
         boolean isClosing = closingTaskCount > 0 || (guest != null && guest.hasClosingTask());
- closingNanos = isClosing ? closingNanos + context.settings().reportIntervalNanos() : 0;
+        closingNanos = isClosing ? closingNanos + context.settings().reportIntervalNanos() : 0;
         if (closingNanos >= CLOSE_TIMEOUT.toNanos()) {
             close();
             onRefusal.accept(
@@ -440,11 +471,16 @@ public final class Worker implements MessageHandler {
     }
 
     private List<Message> createReports() {
- Attempt guestAttempt = findGuestAttempt();
- return guestAttempt == null ? List.of(createReport()) : List.of(createReport(), new ControlMessage.GuestReport(guestAttempt.reporter.createReport(registration.jobName(), registration.incarnation(), membership.getPhase())));
- }
+        Attempt guestAttempt = findGuestAttempt();
+        return guestAttempt == null
+                ? List.of(createReport())
+                : List.of(
+                        createReport(),
+                        new ControlMessage.GuestReport(guestAttempt.reporter.createReport(
+                                registration.jobName(), registration.incarnation(), membership.getPhase())));
+    }
 
- private ControlMessage.WorkerReport createReport() {
+    private ControlMessage.WorkerReport createReport() {
         String jobName = registration.jobName();
         return attempt != null
                 ? attempt.reporter.createReport(jobName, registration.incarnation(), membership.getPhase())

@@ -109,7 +109,17 @@ public record WorkerSettings(
                 byteCount);
     }
 
-public WorkerSettings withTaskLimits(TaskLimits newTaskLimits) {
- return new WorkerSettings(newTaskLimits, client, exchange, publisher, membership, reportIntervalNanos, maxThreadCount, maxEffectBytes, discoveryIntervalNanos, heapBytes);
-}
+    public WorkerSettings withTaskLimits(TaskLimits newTaskLimits) {
+        return new WorkerSettings(
+                newTaskLimits,
+                client,
+                exchange,
+                publisher,
+                membership,
+                reportIntervalNanos,
+                maxThreadCount,
+                maxEffectBytes,
+                discoveryIntervalNanos,
+                heapBytes);
+    }
 }

@@ -596,7 +596,12 @@ class PublisherTest {
     private ControlMessage.Assignment createAssignment(
             int attempt, CheckpointId parent, int workerCount, long publishedEpoch) {
         var takeover = new ControlMessage.Takeover(
-                STREAM_COUNT, attempt == 1 ? List.of() : OUTBOX_SHARDS, publishedEpoch, streamPositions, discardedIds, 0);
+                STREAM_COUNT,
+                attempt == 1 ? List.of() : OUTBOX_SHARDS,
+                publishedEpoch,
+                streamPositions,
+                discardedIds,
+                0);
         return TestAssignments.createAssignment(attempt, parent, workerCount, 2, takeover);
     }
 

@@ -264,6 +264,7 @@ final class TaskCluster {
                                 source -> source, source -> new AlignmentPlan(List.of(), true, MergeProgress.INITIAL))),
                 false,
                 null,
-                null, null);
+                null,
+                null);
     }
 }

@@ -77,7 +77,8 @@ final class ScriptedCoordinator implements MessageHandler {
                         : Map.of("input", new AlignmentPlan(List.of(boundary), false, MergeProgress.INITIAL)),
                 false,
                 null,
-                null, null);
+                null,
+                null);
         triggeredEpoch = completed.epoch();
     }
 
@@ -122,7 +123,8 @@ final class ScriptedCoordinator implements MessageHandler {
                                 assignment.jobInstanceId(),
                                 0,
                                 new int[0],
-                                false, false));
+                                false,
+                                false));
                 sendMessage(senderName, assignment);
             }
         }

@@ -44,6 +44,7 @@ public final class TestAssignments {
                 Map.of(),
                 false,
                 null,
-                null, null);
+                null,
+                null);
     }
 }

@@ -1,6 +1,5 @@
 package io.keylane.protocol.message;
 
-import io.keylane.protocol.LaneTable;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.protocol.AlignmentPlan;
@@ -13,6 +12,7 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.KnownLeads;
+import io.keylane.protocol.LaneTable;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.NodeEndpoint;
@@ -74,7 +74,8 @@ public sealed interface ControlMessage extends Message {
             List<String> sequentialSources,
             Map<String, List<PartitionBoundary>> boundaries,
             String destinationId,
-            String exchangeFingerprint, boolean hasLocalRecovery)
+            String exchangeFingerprint,
+            boolean hasLocalRecovery)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -117,7 +118,9 @@ public sealed interface ControlMessage extends Message {
                     hasHadAssignment,
                     sequentialSources,
                     newBoundaries,
-                    destinationId, exchangeFingerprint, hasLocalRecovery);
+                    destinationId,
+                    exchangeFingerprint,
+                    hasLocalRecovery);
         }
 
         public WorkerRegistration withAssignment() {
@@ -136,7 +139,9 @@ public sealed interface ControlMessage extends Message {
                     true,
                     sequentialSources,
                     boundaries,
-                    destinationId, exchangeFingerprint, hasLocalRecovery);
+                    destinationId,
+                    exchangeFingerprint,
+                    hasLocalRecovery);
         }
     }
 
@@ -201,10 +206,11 @@ public sealed interface ControlMessage extends Message {
             int[] cursorLags,
             long[] replayPositions) {
         public EpochAcknowledgment withPlacementVersion(int version) {
- return new EpochAcknowledgment(epoch, version, positions, taskWatermarks, summary, cursorLags, replayPositions);
- }
+            return new EpochAcknowledgment(
+                    epoch, version, positions, taskWatermarks, summary, cursorLags, replayPositions);
+        }
 
- public WorkerEpoch toWorkerEpoch() {
+        public WorkerEpoch toWorkerEpoch() {
             return new WorkerEpoch(epoch, cursorLags);
         }
     }
@@ -249,9 +255,9 @@ public sealed interface ControlMessage extends Message {
             implements ControlMessage {}
 
     /** Follows each report of a worker that runs a second lane. */
- record GuestReport(WorkerReport report) implements ControlMessage {}
+    record GuestReport(WorkerReport report) implements ControlMessage {}
 
- /** Sent to the leader each second, for display only. */
+    /** Sent to the leader each second, for display only. */
     record WorkerStatistics(
             String jobName,
             List<GraphVertex> graph,
@@ -306,7 +312,8 @@ public sealed interface ControlMessage extends Message {
             List<int[]> outboxShards,
             long publishedEpoch,
             List<StreamPosition> streams,
-            List<String> discardedInstanceIds, int firstAttempt) {
+            List<String> discardedInstanceIds,
+            int firstAttempt) {
         public Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch, List<StreamPosition> streams) {
             this(streamCount, outboxShards, publishedEpoch, streams, List.of(), 0);
         }
@@ -344,19 +351,21 @@ public sealed interface ControlMessage extends Message {
             Map<String, AlignmentPlan> alignments,
             boolean isElastic,
             @Nullable EpochVector parentVector,
-            @Nullable LogReplay replay, @Nullable LaneTable lanes) implements ControlMessage {
- public boolean isContinuation() {
- return lanes != null && lanes.movedAcknowledgment() != null;
- }
+            @Nullable LogReplay replay,
+            @Nullable LaneTable lanes)
+            implements ControlMessage {
+        public boolean isContinuation() {
+            return lanes != null && lanes.movedAcknowledgment() != null;
+        }
 
- public boolean isGuest(int workerIndex) {
- return lanes != null && lanes.getLane(workerIndex).isGuest();
- }
+        public boolean isGuest(int workerIndex) {
+            return lanes != null && lanes.getLane(workerIndex).isGuest();
+        }
 
- /** Returns the attempt that has started the tasks of one worker index. */
- public int getStartAttempt(int workerIndex) {
- return lanes == null ? attempt : lanes.getLane(workerIndex).startAttempt();
- }
+        /** Returns the attempt that has started the tasks of one worker index. */
+        public int getStartAttempt(int workerIndex) {
+            return lanes == null ? attempt : lanes.getLane(workerIndex).startAttempt();
+        }
 
         public AlignmentPlan getAlignment(String source) {
             return alignments.getOrDefault(source, AlignmentPlan.NONE);
@@ -392,14 +401,18 @@ public sealed interface ControlMessage extends Message {
                             takeover.streamCount,
                             takeover.outboxShards,
                             takeover.publishedEpoch,
-                            takeover.streams, instanceIds, takeover.firstAttempt),
+                            takeover.streams,
+                            instanceIds,
+                            takeover.firstAttempt),
                     eventTime,
                     sinkPartitionCounts,
                     skippedRecords,
                     formerPartitionCounts,
                     alignments,
                     isElastic,
-                    parentVector, replay, lanes);
+                    parentVector,
+                    replay,
+                    lanes);
         }
     }
 
@@ -432,7 +445,8 @@ public sealed interface ControlMessage extends Message {
             String jobInstanceId,
             long alignedEpoch,
             int[] workerLeads,
-            boolean isReplaying, boolean keepsTasks)
+            boolean isReplaying,
+            boolean keepsTasks)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);

@@ -58,6 +58,12 @@ public sealed interface ExchangeMessage extends Message {
      * @param receivedFrameCount the frames that the sender has received from the receiver of this one
      * @param committedCursor the receiver's last epoch whose records the sender has committed; 0 if all epochs are aligned
      */
-    record Frame(Sender sender, long receivedFrameCount, long sequenceNumber, StreamElement element, int receiverIndex, long committedCursor)
+    record Frame(
+            Sender sender,
+            long receivedFrameCount,
+            long sequenceNumber,
+            StreamElement element,
+            int receiverIndex,
+            long committedCursor)
             implements ExchangeMessage {}
 }

@@ -217,20 +217,20 @@ public sealed interface StorageMessage extends Message {
             boolean isTail,
             @Nullable KeySearch search)
             implements StorageMessage {
-public ScanRequest withClientAndFloor(Client newClient, CheckpointId newFloor) {
- return new ScanRequest(
-                            newClient,
-                            requestId,
-                            shard,
-                            newFloor,
-                            isPinned,
-                            fromKey,
-                            toKey,
-                            maxEntryCount,
-                            maxBytes,
-                            isTail, search);
-}
-
+        public ScanRequest withClientAndFloor(Client newClient, CheckpointId newFloor) {
+            return new ScanRequest(
+                    newClient,
+                    requestId,
+                    shard,
+                    newFloor,
+                    isPinned,
+                    fromKey,
+                    toKey,
+                    maxEntryCount,
+                    maxBytes,
+                    isTail,
+                    search);
+        }
 
         public ScanRequest(
                 Client client,

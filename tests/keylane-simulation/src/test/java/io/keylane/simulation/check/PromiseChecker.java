@@ -1,7 +1,5 @@
 package io.keylane.simulation.check;
 
-import java.util.Set;
-import java.util.HashSet;
 import static io.keylane.engine.model.PromiseViolation.Promise.P2;
 import static io.keylane.engine.model.PromiseViolation.Promise.P3;
 
@@ -22,8 +20,10 @@ import io.keylane.protocol.testing.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     private final Map<ShardCheckpoint, JobModel.ShardState> expectedStates = new HashMap<>();
     private CheckpointId completed = CheckpointId.INITIAL;
     private int unalignedRecoveryCount;
- private final Set<Integer> committedContinuations = new HashSet<>();
+    private final Set<Integer> committedContinuations = new HashSet<>();
     private final Map<Integer, Runnable> erasuresByAttempt = new HashMap<>();
 
     /** The last epoch of the restore that has created the job, or -1. The model has no state for these epochs. */
@@ -108,9 +108,9 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             checkRecovery(job.recoveryPoint(), revision.recoveryPoint());
         }
         if (revision.attempt().isContinuation() && revision.hasAttemptCompletedCheckpoint()) {
- committedContinuations.add(revision.attempt().number());
- }
- job = revision;
+            committedContinuations.add(revision.attempt().number());
+        }
+        job = revision;
 
         if (model == null && !revision.attempt().workers().isEmpty()) {
             model = new JobModel(
@@ -198,9 +198,11 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     }
 
     /** Returns the moves of a lane that a checkpoint has followed. */
- public int getMoveCount() { return committedContinuations.size(); }
+    public int getMoveCount() {
+        return committedContinuations.size();
+    }
 
- public RestartChecker getRestarts() {
+    public RestartChecker getRestarts() {
         return restarts;
     }
 

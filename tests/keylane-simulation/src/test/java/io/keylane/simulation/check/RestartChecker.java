@@ -63,7 +63,8 @@ public final class RestartChecker {
         }
         boolean isExpected = isOverload
                 ? burstCount > 0 && overloadedAttempts.size() <= burstCount
-                : failure.message().contains(PromiseChecker.INJECTED_FAULT_MARKER) || failure.message().contains("uncommitted records of a moved worker");
+                : failure.message().contains(PromiseChecker.INJECTED_FAULT_MARKER)
+                        || failure.message().contains("uncommitted records of a moved worker");
         if (failure.isFatal() || !isExpected) {
             throw new PromiseViolation(
                     P5, "The job is %s: %s", revision.storedLifecycle().phase(), failure);

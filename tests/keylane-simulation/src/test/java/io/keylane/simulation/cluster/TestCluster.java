@@ -59,7 +59,7 @@ public final class TestCluster {
     private final List<WorkerHost> workers = new ArrayList<>();
     private boolean failsNextCallback;
     private int exportCount;
- boolean hasLocalRecovery;
+    boolean hasLocalRecovery;
     private @Nullable StoreConfiguration storeConfiguration;
 
     /** Creates the hosts without starting them. */
@@ -99,9 +99,11 @@ public final class TestCluster {
     }
 
     /** It must precede the start of the workers. */
- public void enableLocalRecovery() { hasLocalRecovery = true; }
+    public void enableLocalRecovery() {
+        hasLocalRecovery = true;
+    }
 
- /** Replaces the in-memory store of the storage nodes. It must precede their start. */
+    /** Replaces the in-memory store of the storage nodes. It must precede their start. */
     public void useProductionStore(StoreConfiguration newConfiguration) {
         storeConfiguration = newConfiguration;
     }

@@ -52,7 +52,8 @@ public final class WorkerHost extends Host {
         worker = new Worker(
                 isReplayTool ? new ReplayToolEnvironment(node) : node,
                 TestCluster.COORDINATOR_ENDPOINTS,
-                prepareJob(), cluster.hasLocalRecovery ? prepareJob() : null,
+                prepareJob(),
+                cluster.hasLocalRecovery ? prepareJob() : null,
                 configuration.worker(),
                 meters,
                 this::handleRefusal);
@@ -119,12 +120,11 @@ public final class WorkerHost extends Host {
         cluster.getSimulation().schedule(RESTART_DELAY.toNanos(), this::start);
     }
 
-private PreparedJob prepareJob() {
- return PreparedJob.prepareJob(
-                                job.createProgram(
-                                        () -> worker.getPhase() == WorkerPhase.COLD, () -> isDestinationReachable),
-                                List.of("version-" + job.version),
-                                cluster.getConfiguration().tasksPerWorker())
-                        .withName(job.name);
-}
+    private PreparedJob prepareJob() {
+        return PreparedJob.prepareJob(
+                        job.createProgram(() -> worker.getPhase() == WorkerPhase.COLD, () -> isDestinationReachable),
+                        List.of("version-" + job.version),
+                        cluster.getConfiguration().tasksPerWorker())
+                .withName(job.name);
+    }
 }

@@ -1,9 +1,10 @@
 package io.keylane.simulation.fault;
 
 import io.keylane.simulation.cluster.TestCluster;
-import java.util.random.RandomGenerator;
 import io.keylane.simulation.cluster.WorkerHost;
 import java.time.Duration;
+import java.util.random.RandomGenerator;
+
 /** Loses one worker at a time for a few seconds, in the ways after which its lane can move. */
 public final class WorkerLosses {
     private final TestCluster cluster;
@@ -21,7 +22,8 @@ public final class WorkerLosses {
     }
 
     public void drawLoss() {
-        WorkerHost worker = cluster.getWorkers().get(random.nextInt(cluster.getWorkers().size()));
+        WorkerHost worker =
+                cluster.getWorkers().get(random.nextInt(cluster.getWorkers().size()));
         if (isActive || random.nextInt(6) != 0 || !worker.isRunning()) {
             return;
         }

@@ -58,7 +58,8 @@ public final class LogLossDetector {
     }
 
     private static long findPublishableEpoch(WorkerReport report, JobRecord job) {
-        if (!job.hasAttemptCompletedCheckpoint() || report.attempt() != job.attempt().number()) {
+        if (!job.hasAttemptCompletedCheckpoint()
+                || report.attempt() != job.attempt().number()) {
             return job.recoveryPoint().getAttemptParent().epoch();
         }
         List<AssignedWorker> workers = job.attempt().workers();

@@ -64,9 +64,9 @@ public final class CheckpointTracker {
     private static final Duration MAX_LEAD = Duration.ofSeconds(2);
 
     /** Likewise with local recovery. It covers the longest failure timeout. */
- private static final Duration MAX_LANE_LEAD = Duration.ofSeconds(4);
+    private static final Duration MAX_LANE_LEAD = Duration.ofSeconds(4);
 
- private final LeaderContext context;
+    private final LeaderContext context;
     private final EventLoop loop;
     private final CoordinatorSettings.Checkpoints settings;
     private final int attempt;
@@ -90,20 +90,20 @@ public final class CheckpointTracker {
         this.workers = job.attempt().workers().stream().map(WorkerProgress::new).toList();
         this.triggeredEpoch = job.decidedEpoch();
         this.lastTriggerNanos = loop.getNanos() - settings.interval().toNanos();
- if (job.attempt().isContinuation()) {
- List<StreamPosition> streams = job.recoveryPoint().streams();
- IntStream.range(0, streams.size()).forEach(index -> workers.get(index).stream = streams.get(index));
- }
- }
+        if (job.attempt().isContinuation()) {
+            List<StreamPosition> streams = job.recoveryPoint().streams();
+            IntStream.range(0, streams.size()).forEach(index -> workers.get(index).stream = streams.get(index));
+        }
+    }
 
- /** Returns the acknowledgment that the last checkpoint has of one worker, or null if only an earlier leader has received it. */
- public @Nullable EpochAcknowledgment findCommittedAcknowledgment(JobRecord job, int workerIndex) {
- return workers.get(workerIndex).acknowledgments.get(job.getWorkerEpoch(workerIndex));
- }
+    /** Returns the acknowledgment that the last checkpoint has of one worker, or null if only an earlier leader has received it. */
+    public @Nullable EpochAcknowledgment findCommittedAcknowledgment(JobRecord job, int workerIndex) {
+        return workers.get(workerIndex).acknowledgments.get(job.getWorkerEpoch(workerIndex));
+    }
 
- public boolean areTakeoversComplete() {
- return workers.stream().allMatch(worker -> worker.isTakeoverComplete);
- }
+    public boolean areTakeoversComplete() {
+        return workers.stream().allMatch(worker -> worker.isTakeoverComplete);
+    }
 
     public int getAttempt() {
         return attempt;
@@ -227,7 +227,9 @@ public final class CheckpointTracker {
     /** Returns the committed epoch from which the open epochs are counted. */
     private long findLeadingEpoch(JobRecord job) {
         boolean mayLead = job.permitsPartialCheckpoint()
-                && !context.clock.hasElapsed(getTrigger(job.decidedEpoch() + 1).observedNanos(), job.attempt().lanes() == null ? MAX_LEAD : MAX_LANE_LEAD);
+                && !context.clock.hasElapsed(
+                        getTrigger(job.decidedEpoch() + 1).observedNanos(),
+                        job.attempt().lanes() == null ? MAX_LEAD : MAX_LANE_LEAD);
         return mayLead ? job.recoveryPoint().getHighestCommit().epoch() : job.getAttemptEpoch();
     }
 
@@ -242,8 +244,8 @@ public final class CheckpointTracker {
     /** Returns the commit of the highest acknowledged epochs, or null. */
     public @Nullable CompleteCheckpoint findCompletion(JobRecord job, boolean needsPin, boolean mayBePartial) {
         // A continuation keeps all streams, so a later takeover could still publish what this one has not.
- boolean isTakeoverPending = !areTakeoversComplete() && !job.attempt().isContinuation();
- if (workers.isEmpty() || isTakeoverPending || isReplayOutputPending(job)) {
+        boolean isTakeoverPending = !areTakeoversComplete() && !job.attempt().isContinuation();
+        if (workers.isEmpty() || isTakeoverPending || isReplayOutputPending(job)) {
             return null;
         }
         long epoch = workers.stream()
@@ -298,7 +300,8 @@ public final class CheckpointTracker {
                 new CheckpointId(attempt, epoch),
                 positions,
                 taskWatermarks,
-                placementVersion, getPublishedEpoch(job),
+                placementVersion,
+                getPublishedEpoch(job),
                 needsPin && isAligned && !job.isReplaying(),
                 trigger.epochMillis(),
                 context.environment.getEpochMillis(),
@@ -384,10 +387,12 @@ public final class CheckpointTracker {
     }
 
     private long findLowestEpoch(JobRecord job, ToLongFunction<WorkerProgress> getEpoch) {
-        
+
         return Math.max(
                 job.recoveryPoint().publishedEpoch(),
-                areTakeoversComplete() ? workers.stream().mapToLong(getEpoch).min().orElse(0) : 0);
+                areTakeoversComplete()
+                        ? workers.stream().mapToLong(getEpoch).min().orElse(0)
+                        : 0);
     }
 
     private long getPublishedEpoch() {

@@ -72,10 +72,10 @@ public final class WorkerExclusions {
     }
 
     public boolean isLagging(String workerName) {
- return laggingWorkers.contains(workerName);
- }
+        return laggingWorkers.contains(workerName);
+    }
 
- /** Returns the speed of each worker that has reported a sample, by name. */
+    /** Returns the speed of each worker that has reported a sample, by name. */
     public Map<String, Double> computeSpeeds() {
         Map<String, Double> speeds = new HashMap<>();
         for (WorkerSession session : workers.getAdmitted()) {

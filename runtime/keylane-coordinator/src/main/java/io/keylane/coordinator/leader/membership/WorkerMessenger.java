@@ -89,6 +89,10 @@ public final class WorkerMessenger {
                         job == null ? "" : job.instanceId(),
                         progress.alignedEpoch(),
                         job == null ? new int[0] : job.recoveryPoint().computeWorkerLeads(),
-                        job != null && job.isReplaying(), job != null && job.attempt().isContinuation() && !job.hasAttemptCompletedCheckpoint() && session.isMemberOf(job)));
+                        job != null && job.isReplaying(),
+                        job != null
+                                && job.attempt().isContinuation()
+                                && !job.hasAttemptCompletedCheckpoint()
+                                && session.isMemberOf(job)));
     }
 }
