@@ -82,6 +82,9 @@ Both are fixed [below](#what-the-default-needed):
 | The adaptive interval | | It follows the median worker, and a backlog counts only if half of the workers have one. |
 
 A wrong guess: the replay first paused the tasks as a stop does. A paused task grants no credit, so it never ended. Only 7 of 200 seeds had a log above the initial window.
+One of about 30,000 seeds starved a replay: storage refused to read outboxes while it had a write backlog, and each retry met the writes of an empty epoch. It now refuses only with a failed or stalled log.
+
+While a logged record fails the job, no consistent state exists. An export or savepoint is then refused until the record is skipped or the job is corrected.
 
 ## Before `auto` may select it
 

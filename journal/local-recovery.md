@@ -1,6 +1,6 @@
 # Local recovery
 
-**Status:** modelled, not built. It extends [elastic checkpoints](elastic-checkpoints.md).
+**Status:** built for whole lanes, and off by default (`worker.local-recovery`). It extends [elastic checkpoints](elastic-checkpoints.md).
 
 **Problem.** With elastic checkpoints, the other workers continue while a lost worker's timeout runs. But the next attempt still restarts all of them.
 
@@ -12,7 +12,7 @@
 | Moving single key groups within an attempt | Records in flight would have to be split by key again, and each key group would need its own cursors. |
 | **Moving whole tasks** | Chosen. Tasks keep their numbers, partitions and key groups, so no chunk is routed again. |
 
-## Protocol
+## The modelled protocol
 
 A **lane** is a set of tasks with one epoch, one output stream, one log and one row of cursors. Today, each worker has one. Lane numbers are never used again.
 
@@ -28,12 +28,23 @@ A **lane** is a set of tasks with one epoch, one output stream, one log and one 
 Its 10,000 seeds with 20,965 failures had no violation, and each of its eight simplifications has a counterexample.
 It omits replication, flow control, idle partitions, exports and the merging of lanes.
 
-## What building it needs
+## What was built
 
-| Part | Already there | Missing |
-|---|---|---|
-| Storage | Commits, parents and aborted segments per shard (`ShardLineage`) | The fence and the common commit are per job, and assume one attempt number. So do pins and digests. |
-| Coordinator | `EpochSelector` needs only the final epochs of retired lanes. | Lanes in `Attempt`; a commit without a report of each worker; a lead above 2 s |
-| Worker | Cursors per sender; a takeover per stream | Several `Attempt`s per process; `PeerStream` releases a frame on its receipt, not on its commit. |
+The verdict against the first option was a wrong guess. A worker retains its uncommitted segments anyway, so it can stage them again under the next attempt number. Storage then needs no change.
 
-Lanes only split, so their number grows until a handover starts a new attempt.
+| Rule | Built instead |
+|---|---|
+| 1 | A **continuation** is an attempt that moves one whole lane to an idle process, or else to a survivor as its **guest**, with its own threads and a quarter of the cache. A returning worker takes the guest. |
+| 2 | The job-wide fence. Survivors restage their open epochs, and the moved lane pads its shards. The first commit waits for all lanes, but only for their storage writes. |
+| 3 | The moved lane keeps its stream, so it may commit before the takeover. Only the deletion of outboxes waits. |
+| 4 to 6 | As modelled |
+| 7 | All workers restart. So they do after two simultaneous losses, the loss of a guest's host, and a loss during an aligned epoch or just after a change of leader. |
+
+`LocalRecoveryPlantedBugTest` has a mistake for each simplification of the model. Those of rules 2 and 3 are adapted to the built protocol.
+
+## Before it may be the default
+
+1. Measure `lost-worker` on an idle machine, and run the long fault tests.
+2. Divide a lane among several hosts. A host that lags for 30 s now causes a handover of all workers, as does a worker that is added or leaves.
+3. List a continuation under the attempt that it continues. Its first checkpoint precedes the output of the logged records, which breaks the takeover rule for listed attempts.
+4. Limit a guest's open epochs by its own commit, and count its buffers in the host's heap.

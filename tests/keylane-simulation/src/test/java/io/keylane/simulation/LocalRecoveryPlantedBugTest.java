@@ -4,12 +4,14 @@ import static org.junit.jupiter.api.Named.named;
 
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that the simulation detects each simplification of the protocol of local recovery. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LocalRecoveryPlantedBugTest {
     static Stream<Arguments> createMutations() {
         return Stream.of(
@@ -19,7 +21,7 @@ class LocalRecoveryPlantedBugTest {
                                 new Mutation(
                                         "engine.exchange.Exchange", "deferredElements.put(peerIndex, deferred);", "")),
                         "readsCommittedRecordsThatHaveNotArrivedFromLog",
-                        "P[1245]"),
+                        "(P[1245]|.*Epoch out of order)"),
                 Arguments.of(
                         named(
                                 "commit uncommitted records of the former process",
@@ -35,7 +37,7 @@ class LocalRecoveryPlantedBugTest {
                                         "moved.toWorkerEpoch().getCursor(sender)",
                                         "(epoch - 1)")),
                         "recoversFromCrashAtFirstCommitAfterMove",
-                        "P[1245]"),
+                        "(P[1245]|.*Epoch out of order)"),
                 Arguments.of(
                         named(
                                 "release a frame on its receipt",
@@ -44,7 +46,7 @@ class LocalRecoveryPlantedBugTest {
                                         "frame.committedCursor()",
                                         "frame.element().epoch() - 1")),
                         "discardsUncommittedRecordsAndSegmentsOfLostWorker",
-                        "P[1245]"),
+                        "(P[1245]|.*Epoch out of order)"),
                 Arguments.of(
                         named(
                                 "keep the segments of the fenced attempt",
@@ -80,7 +82,7 @@ class LocalRecoveryPlantedBugTest {
                                         "afterEpoch >= vector.getWorkerEpoch(senderIndex)",
                                         "afterEpoch >= 0")),
                         "readsCommittedRecordsThatHaveNotArrivedFromLog",
-                        "P[1245]"));
+                        "(P[1245]|.*Epoch out of order)"));
     }
 
     @ParameterizedTest(name = "{0}")

@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
@@ -84,6 +85,16 @@ class LoggedRecordScenarioTest {
         cluster.runUntil(() -> !cluster.refusals.isEmpty());
 
         assertThat(cluster.refusals.get(0)).contains("need the previous operators and record formats");
+    }
+
+    @Test
+    void refusesPinAndNamesFailingRecord() {
+        logPoisonRecord();
+
+        CompletableFuture<?> pin = cluster.getLeader().pinCheckpoint(null);
+        cluster.simulation.runUntil(pin::isDone, Duration.ofSeconds(1));
+
+        assertThatThrownBy(pin::join).hasMessageContaining("keylane skip input 0 2");
     }
 
     private void logPoisonRecord() {

@@ -290,10 +290,23 @@ final class JobController {
                                     + " Start a worker of the same job version, and repeat the command")
                             .formatted(jobName)));
         }
+        refusePinsIfReplayFails(job);
         if (job.lifecycle().isActive()) {
             triggerCheckpoint(job);
         } else if (!(job.lifecycle() instanceof Lifecycle.BackingOff) && !needsRenewedStop(job)) {
             answerRequests(job);
+        }
+    }
+
+    private void refusePinsIfReplayFails(JobRecord job) {
+        if (job.lifecycle() instanceof Lifecycle.BackingOff backoff
+                && backoff.failure().partition() >= 0
+                && job.isReplaying()
+                && pins.hasRequest()) {
+            pins.failRequests(new IllegalArgumentException(
+                    ("job='%s' has no consistent state, because a record that its checkpoint has logged fails."
+                                    + " Start a corrected version or run '%s', and repeat the command")
+                            .formatted(jobName, backoff.failure().formatSkipCommand())));
         }
     }
 
@@ -498,7 +511,14 @@ final class JobController {
         return new WorkerMessenger.Progress(
                 session -> findTriggeredEpoch(job, session),
                 getTracker(job).getAlignedEpoch(),
-                isEnding(job) || !job.lifecycle().isActive());
+                isEnding(job) || !job.lifecycle().isActive() || isPinAwaitingRecovery(job));
+    }
+
+    /** New input could fail the attempt again before its first checkpoint. */
+    private boolean isPinAwaitingRecovery(JobRecord job) {
+        return job.lifecycle().failure() != null
+                && (job.isReplaying() || job.recoveryPoint().replay() != null)
+                && pins.hasRequest();
     }
 
     private long findTriggeredEpoch(JobRecord job, WorkerSession session) {

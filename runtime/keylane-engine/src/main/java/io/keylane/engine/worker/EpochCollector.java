@@ -195,7 +195,9 @@ final class EpochCollector {
                 placementVersion,
                 positions.stream().map(position -> position.withIdentity("")).toList(),
                 checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray(),
-                TaskCheckpoint.combineSummaries(checkpoints).addRecordCounts(replay.skippedCounts()),
+                TaskCheckpoint.combineSummaries(checkpoints)
+                        .addRecordCounts(replay.skippedCounts())
+                        .addRecordCounts(inheritedCounts),
                 takeCursorLags.get(),
                 isReplayCommitted ? new long[0] : replay.positions()));
         onDurable.accept(checkpoints);

@@ -63,7 +63,10 @@ public final class ReadService {
                 || request.through().isAfter(shard.getCommitted())
                 || request.afterEpoch() < shard.getHistory().getOutboxFloorEpoch()
                 || responder.isOverloaded()
-                || job.isOverloaded()) {
+                // A page waits for the log's pending writes. A mere backlog is no reason to refuse it: live segments
+                // may never let that end.
+                || !job.getLog().getFailure().isEmpty()
+                || job.getLog().isStalled()) {
             context.sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));
         } else {
             readOutboxes(senderName, job, shard, request);

@@ -30,10 +30,15 @@ final class LogReplayer {
     private LogReplayer() {}
 
     static void replayLog(ClusterClient client, Configuration configuration, List<String> classPath) {
+        StatusResponse status = client.getStatus();
+        if (status.jobState() != JobState.FAILED
+                && status.workers().stream().anyMatch(StatusResponse.WorkerStatus::isAlive)) {
+            return;
+        }
         System.err.println("The job has no running worker. Applying the records that its last checkpoint has logged.");
         var failure = new AtomicReference<String>();
         ClusterAccess access = client.getAccess();
-        int crashedAttempt = client.getStatus().attempt();
+        int crashedAttempt = status.attempt();
         try (var environment = ClientEnvironment.open(
                 access.securityDirectory(),
                 access.isTlsEnabled(),
