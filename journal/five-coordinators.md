@@ -11,7 +11,7 @@ The answers of verified peers suffice if they are a majority of all coordinators
 | Case | Remedy |
 |---|---|
 | The leader still counts a forgotten acknowledgment of an entry that no answering peer has. | The leader must be among those that have answered. |
-| A voter restarts and rejoins through three peers that have not heard of the election yet. Its forgotten vote then completes a majority. | The vote that completes a majority counts only if the earlier voters still run the same process (`VoteTally`). |
+| A voter restarts and rejoins through three peers that have not heard of the election yet. Its forgotten vote then completes a majority. | The vote that completes a majority counts only if all its voters still run the same process (`VoteTally`). A second reader showed that confirming only the earlier ones elects two leaders, if replies are reordered. |
 
 Both follow from reasoning, and have unit tests. `FiveCoordinatorsTest` runs Ratis itself.
 

@@ -24,7 +24,7 @@ final class VoteTally {
         this.majorityCount = majorityCount;
     }
 
-    /** Returns whether a granted vote may count. One that completes a majority does so only if the earlier ones are confirmed. */
+    /** Returns whether a granted vote may count. One that completes a majority does so only if the votes of a majority are confirmed. */
     boolean tryCountVote(long term, String voterName, long incarnation, Confirmer confirmer) throws IOException {
         Map<String, Long> earlierVotes;
         synchronized (this) {
@@ -38,10 +38,14 @@ final class VoteTally {
             earlierVotes = new HashMap<>(incarnationsByVoter);
             incarnationsByVoter.put(voterName, incarnation);
         }
-        // The candidate and this voter need no confirmation.
+        // The candidate and this voter are two of the majority.
         int missingCount = majorityCount - 2;
-        if (earlierVotes.size() < missingCount) {
+        if (missingCount <= 0 || earlierVotes.size() < missingCount) {
             return true;
+        }
+        // The last reply to arrive may be that of the first vote.
+        if (!confirmer.confirmVote(voterName, incarnation)) {
+            return false;
         }
         for (Map.Entry<String, Long> vote : earlierVotes.entrySet()) {
             if (missingCount > 0 && confirmer.confirmVote(vote.getKey(), vote.getValue())) {

@@ -28,6 +28,14 @@ final class VoteTallyTest {
         assertThat(countVote(2, "d")).isFalse();
     }
 
+    @Test
+    void completesNoMajorityWithDelayedVoteOfRestartedVoter() throws IOException {
+        assertThat(countVote(1, "a")).isTrue();
+        assertThat(tally.tryCountVote(1, "b", 0, (name, incarnation) -> !name.equals("b")))
+                .isFalse();
+        assertThat(countVote(1, "b")).isTrue();
+    }
+
     private boolean countVote(long term, String voterName) throws IOException {
         return tally.tryCountVote(
                 term,
