@@ -83,8 +83,8 @@ final class FeatureSet<T> {
         for (int index = 0; index < accumulators.length; index++) {
             accumulators[index] = aggregates.get(index).createAccumulator();
         }
-        for (Span span : spans) {
-            ByteReader reader = new ByteReader(span.array(), span.offset(), span.length());
+        ByteReader reader = new ByteReader(new byte[0]);
+for (Span span : spans) { reader.reset(span.array(), span.offset(), span.length());
             for (RollingAggregate.Accumulator<?> accumulator : accumulators) {
                 accumulator.mergePartial(reader);
             }

@@ -112,10 +112,22 @@ final class KeyHistory {
         return isLoaded ? windows : null;
     }
 
+    /** Returns whether the leaves are loaded in which the windows that end at {@code endTime} start. */
+    boolean loadWindowStarts(long endTime) {
+        for (long windowMillis : state.windowMillis) {
+            long startTime = RollingState.subtractSaturating(endTime, windowMillis);
+            if (startTime < head.treeMaxTime) {
+                getTree().requestLeaves(startTime + 1);
+            }
+        }
+        return getTree().missingIds.isEmpty();
+    }
+
     RollingValues computeValues(long endTime, List<List<Span>> windows) {
         Object[][] results = new Object[windows.size()][];
         for (int index = 0; index < results.length; index++) {
-            results[index] = features.computeResults(windows.get(index));
+            boolean hasSameRecords = index > 0 && getFirstTime(windows.get(index)) == getFirstTime(windows.get(index - 1));
+            results[index] = hasSameRecords ? results[index - 1] : features.computeResults(windows.get(index));
         }
         return new RollingValues(state, endTime, state.computeEarliestStart(endTime) >= expiredTime, results);
     }
@@ -168,10 +180,14 @@ final class KeyHistory {
         long batchSize = Math.max(1, Long.highestOneBit(READ_AHEAD_MILLIS / Math.max(LEAF_POINT_COUNT, millisPerLeaf)));
         long count = leafNumber % batchSize == 0 ? batchSize : 1;
         for (long nodeId : cursor.path) {
-            getTree().findNode(nodeId);
+            getTree().requestNode(nodeId);
             getTree().requestSuccessors(nodeId, count);
             count /= LEAF_POINT_COUNT;
         }
+    }
+
+    private static long getFirstTime(List<Span> spans) {
+        return spans.isEmpty() ? Long.MIN_VALUE : spans.get(0).minTime();
     }
 
     private static void selectSpans(List<Span> spans, long startTime, long endTime, List<Span> result) {

@@ -54,9 +54,7 @@ record LongStatisticsAggregate<T>(ToLongFunction<? super T> selector) implements
         private void mergeGroup(
                 long otherCount, long otherMax, long otherSum, long otherOverflowCount, double otherSquaredDeviations) {
             mergeMoments(
-                    toDouble(sum, overflowCount),
-                    otherCount,
-                    toDouble(otherSum, otherOverflowCount),
+                    otherCount, otherSum + otherOverflowCount * 0x1p64,
                     otherSquaredDeviations);
             max = Math.max(max, otherMax);
             long newSum = sum + otherSum;
@@ -75,7 +73,7 @@ record LongStatisticsAggregate<T>(ToLongFunction<? super T> selector) implements
                 writer.writeSignedVarLong(max);
                 writer.writeSignedVarLong(sum);
                 writer.writeSignedVarLong(overflowCount);
-                writeDouble(squaredDeviations, writer);
+                writeDouble(getSquaredDeviations(), writer);
             }
         }
 
@@ -91,11 +89,9 @@ record LongStatisticsAggregate<T>(ToLongFunction<? super T> selector) implements
                     count == 0 ? 0 : min,
                     count == 0 ? 0 : max,
                     divideByCount((double) sum),
-                    divideByCount(squaredDeviations));
+                    divideByCount(getSquaredDeviations()));
         }
 
-        private static double toDouble(long sum, long overflowCount) {
-            return sum + overflowCount * 0x1p64;
-        }
+        
     }
 }

@@ -3,20 +3,25 @@ package io.keylane.api.rolling;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 
-/** A count and a sum of squared deviations from the mean. Unlike a sum of squares, that is accurate for large, similar values. */
+/** Sums the deviations from the first group's mean. Unlike a sum of squares, that is accurate for large, similar values. */
 abstract class Moments {
     long count;
-    double squaredDeviations;
+    private double origin;
+    private double offsetSum;
+    private double squaredOffsetSum;
 
-    /** Adds another group of values by the formula of Chan, Golub and LeVeque. {@code sum} is that of this group. */
-    final void mergeMoments(double sum, long otherCount, double otherSum, double otherSquaredDeviations) {
-        if (count > 0) {
-            double scaledDifference = otherSum * count - sum * otherCount;
-            squaredDeviations +=
-                    scaledDifference * scaledDifference / ((double) count * otherCount * (count + otherCount));
-        }
-        squaredDeviations += otherSquaredDeviations;
-        count += otherCount;
+    /** Adds a group of values. {@code squaredDeviations} are those from its own mean. */
+    final void mergeMoments(long groupCount, double groupSum, double squaredDeviations) {
+        double mean = groupCount == 1 ? groupSum : groupSum / groupCount;
+        origin = count == 0 ? mean : origin;
+        double offset = mean - origin;
+        offsetSum += offset * groupCount;
+        squaredOffsetSum += squaredDeviations + offset * offset * groupCount;
+        count += groupCount;
+    }
+
+    final double getSquaredDeviations() {
+        return Math.max(0, squaredOffsetSum - divideByCount(offsetSum * offsetSum));
     }
 
     final double divideByCount(double total) {

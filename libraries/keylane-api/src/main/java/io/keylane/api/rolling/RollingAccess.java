@@ -1,5 +1,6 @@
 package io.keylane.api.rolling;
 
+import java.util.Collections;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.RecordOutcome;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * KeyContext#continueWith}, and must be its last statement. The {@link RollingCallback} may call this object again.
  */
 public final class RollingAccess<T> {
+    /** One speculative run in 8 searches the tree. A leaf has 16 records, and each search also requests the following one. */
+    private static final int PREFETCH_SAMPLE_BITS = 3;
+
     private final RollingState<T> state;
     private final StateFuture<Head> storedHead;
     private @Nullable KeyHistory history;
@@ -44,7 +48,7 @@ public final class RollingAccess<T> {
     }
 
     private @Nullable Span createPoint(T record, long timeMillis, KeyContext<?> context) {
-        if (getHistory(context).isExpired(timeMillis)) {
+        if (!context.isSpeculative() && getHistory(context).isExpired(timeMillis)) {
             context.countRecord(RecordOutcome.DROPPED);
             return null;
         }
@@ -62,8 +66,11 @@ public final class RollingAccess<T> {
 
     private <O> void computeValues(
             @Nullable Span point, long timeMillis, KeyContext<O> context, RollingCallback<O> callback) {
-        KeyHistory current = getHistory(context);
-        Span pendingPoint = point == null || current.tryAddPoint(point) ? null : point;
+        if (context.isSpeculative()) {
+            prefetchWindows(timeMillis, context, callback);
+            return;
+        }
+        KeyHistory current = getHistory(context); Span pendingPoint = point == null || current.tryAddPoint(point) ? null : point;
         // Also with a pending point, so that the windows' nodes load in the same round trip.
         List<List<Span>> windows = current.findWindowSpans(timeMillis);
         if (pendingPoint != null || windows == null) {
@@ -71,6 +78,16 @@ public final class RollingAccess<T> {
         } else {
             writeChanges(context);
             callback.run(current.computeValues(timeMillis, windows), context);
+        }
+    }
+
+    /** Passes empty windows to {@code callback}, because merging would double the cost of a busy key. */
+    private <O> void prefetchWindows(long timeMillis, KeyContext<O> context, RollingCallback<O> callback) {
+        boolean isSampled = (timeMillis * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - PREFETCH_SAMPLE_BITS) == 0;
+        if (isSampled && !getHistory(context).loadWindowStarts(timeMillis)) {
+            loadNodes(context, next -> prefetchWindows(timeMillis, next, callback));
+        } else {
+            callback.run(new KeyHistory(state, null, Long.MIN_VALUE).computeValues(timeMillis, Collections.nCopies(state.windowMillis.length, List.of())), context);
         }
     }
 
@@ -84,7 +101,7 @@ public final class RollingAccess<T> {
         }
         context.continueWith(next -> {
             for (int index = 0; index < nodeIds.size(); index++) {
-                tree.loadedNodes.put(nodeIds.get(index), nodes.get(index).getOrDefault(List.of()));
+                tree.fetchedNodes.put(nodeIds.get(index), nodes.get(index));
             }
             callback.run(next);
         });

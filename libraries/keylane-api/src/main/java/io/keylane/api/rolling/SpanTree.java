@@ -1,5 +1,6 @@
 package io.keylane.api.rolling;
 
+import io.keylane.api.state.StateFuture;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +25,9 @@ final class SpanTree {
     /** An absent or expired node is empty. */
     final Map<Long, List<Span>> loadedNodes = new HashMap<>();
 
+    /** Decoded on first use, because many are only prefetched. */
+    final Map<Long, StateFuture<List<Span>>> fetchedNodes = new HashMap<>();
+
     final Set<Long> missingIds = new LinkedHashSet<>();
     final Map<Long, List<Span>> changedNodes = new LinkedHashMap<>();
 
@@ -41,10 +45,35 @@ final class SpanTree {
     @Nullable
     List<Span> findNode(long nodeId) {
         List<Span> spans = loadedNodes.get(nodeId);
-        if (spans == null) {
-            missingIds.add(nodeId);
+        StateFuture<List<Span>> fetched = spans == null ? requestNode(nodeId) : null;
+        if (fetched != null) {
+            spans = fetched.getOrDefault(List.of());
+            loadedNodes.put(nodeId, spans);
         }
         return spans;
+    }
+
+    /** Returns null unless the node has been fetched. */
+    @Nullable StateFuture<List<Span>> requestNode(long nodeId) {
+        StateFuture<List<Span>> fetched = fetchedNodes.get(nodeId);
+        if (fetched == null && !loadedNodes.containsKey(nodeId)) {
+            missingIds.add(nodeId);
+        }
+        return fetched;
+    }
+
+    /** Requests the leaf at {@code timeMillis} and its successor. */
+    void requestLeaves(long timeMillis) {
+        long nodeId = head.rootId;
+        while (NodeIds.getLevel(nodeId) > 0) {
+            List<Span> spans = findNode(nodeId);
+            if (spans == null || spans.isEmpty()) {
+                return;
+            }
+            nodeId = spans.get(selectChild(spans, timeMillis)).nodeId();
+        }
+        requestNode(nodeId);
+        requestSuccessors(nodeId, 1);
     }
 
     /** Requests up to {@code count} nodes that were created after {@code nodeId} in its level. They usually follow it in time. */
@@ -52,7 +81,7 @@ final class SpanTree {
         int level = NodeIds.getLevel(nodeId);
         long lastNumber = Math.min(head.nodeCounts[level], NodeIds.getNumber(nodeId) + count);
         for (long number = NodeIds.getNumber(nodeId) + 1; number <= lastNumber; number++) {
-            findNode(NodeIds.createId(level, number));
+            requestNode(NodeIds.createId(level, number));
         }
     }
 
@@ -94,7 +123,7 @@ final class SpanTree {
             if (spans == null) {
                 // The newest node of each level is the probable path, which saves a round trip per level.
                 for (int level = lowestLevel; level < NodeIds.getLevel(nodeId); level++) {
-                    findNode(NodeIds.createId(level, head.nodeCounts[level]));
+                    requestNode(NodeIds.createId(level, head.nodeCounts[level]));
                 }
                 return false;
             }
