@@ -1,5 +1,6 @@
 package io.keylane.api.window;
 
+import io.keylane.api.serialization.WrapperSerializer;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
@@ -16,14 +17,14 @@ record Session<S>(Window window, S summary, long earlierEndMillis) {
         return window.startMillis() <= other.endMillis() && other.startMillis() <= window.endMillis();
     }
 
-    record SessionSerializer<S>(Serializer<S> summarySerializer) implements Serializer<Session<S>> {
+    record SessionSerializer<S>(Serializer<S> contentSerializer) implements WrapperSerializer<Session<S>, S> {
         @Override
         public void write(Session<S> session, ByteWriter writer) {
             long startMillis = session.window().startMillis();
             writer.writeSignedVarLong(startMillis);
             writer.writeSignedVarLong(session.window().endMillis() - startMillis);
             writer.writeSignedVarLong(session.earlierEndMillis());
-            summarySerializer.write(session.summary(), writer);
+            contentSerializer.write(session.summary(), writer);
         }
 
         @Override
@@ -31,23 +32,12 @@ record Session<S>(Window window, S summary, long earlierEndMillis) {
             long startMillis = reader.readSignedVarLong();
             Window window = new Window(startMillis, startMillis + reader.readSignedVarLong());
             long earlierEndMillis = reader.readSignedVarLong();
-            return new Session<>(window, summarySerializer.read(reader), earlierEndMillis);
-        }
-
-        /** The state's name identifies the session's own fields, so the summary can evolve. */
-        @Override
-        public String getFormat() {
-            return summarySerializer.getFormat();
+            return new Session<>(window, contentSerializer.read(reader), earlierEndMillis);
         }
 
         @Override
-        public String getValueFormat() {
-            return summarySerializer.getValueFormat();
-        }
-
-        @Override
-        public Serializer<Session<S>> withFormatHistory(List<String> formats) {
-            return new SessionSerializer<>(summarySerializer.withFormatHistory(formats));
+        public Serializer<Session<S>> withContentSerializer(Serializer<S> serializer) {
+            return new SessionSerializer<>(serializer);
         }
     }
 }

@@ -84,7 +84,13 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     }
 
     @Override
-    Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback) {
+    String formatFiringTag(Window window) {
+        return START_SEPARATOR + Long.toString(window.startMillis());
+    }
+
+    @Override
+    Callback<O> findWindow(long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback) {
+        StateFuture<Session<S>> tagged = startMillis == null ? null : reader.read(earlierSessions, startMillis);
         StateFuture<Session<S>> stored = reader.read(latestSession);
         return context -> {
             Session<S> latest = stored.get();
@@ -96,7 +102,7 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                         () -> context.remove(latestSession));
                 return;
             }
-            CollectionFuture<List<Session<S>>> earlier = readEarlierSessions(maxTimeMillis, 1, context);
+            CollectionFuture<List<Session<S>>> earlier = tagged == null ? readEarlierSessions(maxTimeMillis, 1, context) : () -> listSession(tagged.get());
             context.continueWith(next -> {
                 for (Session<S> session : earlier.get()) {
                     callback.run(
@@ -107,6 +113,10 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                 }
             });
         };
+    }
+
+    private List<Session<S>> listSession(@Nullable Session<S> session) {
+        return session == null ? List.of() : List.of(session);
     }
 
     /** Requests the last sessions that start at or before {@code maxStartMillis}, the latest first. */
@@ -157,19 +167,23 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                 setCleanupTimer(merged.window(), context);
                 fireWindows(key, List.of(merged), context);
             } else {
-                moveFiringTimer(firingTimeMillis, context);
+                moveFiringTimer(merged.window(), context);
             }
         }
 
         /** Always sets the timer: a session has none if it fired before a command lowered the watermark. */
-        private void moveFiringTimer(long firingTimeMillis, KeyContext<O> context) {
+        private void moveFiringTimer(Window window, KeyContext<O> context) {
             for (Session<S> session : touched) {
                 long oldTimeMillis = getFiringTime(session.window());
-                if (oldTimeMillis != firingTimeMillis) {
+                if (!session.window().equals(window)) {
+                    context.deleteTimer(oldTimeMillis, formatFiringTag(session.window()));
+                }
+                if (oldTimeMillis == getFiringTime(window)) {
+                    // The timer of release 0.3.0 would fire too.
                     context.deleteTimer(oldTimeMillis);
                 }
             }
-            context.setTimer(firingTimeMillis);
+            context.setTimer(getFiringTime(window), formatFiringTag(window));
         }
 
         private boolean isLate(long watermark, KeyContext<O> context) {

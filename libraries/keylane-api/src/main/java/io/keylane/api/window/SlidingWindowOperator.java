@@ -13,9 +13,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Adds each record to its tumbling or sliding windows. A record alone determines them, so no read is dependent. */
-final class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S, C, O> {
-    private final Windows.Sliding windows;
-    private final MapState<Long, S> summaries;
+sealed class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S, C, O> permits PaneWindowOperator {
+    final Windows.Sliding windows;
+    final MapState<Long, S> summaries;
 
     SlidingWindowOperator(
             Windows.Sliding windows,
@@ -73,7 +73,7 @@ final class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     }
 
     @Override
-    Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback) {
+    Callback<O> findWindow(long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback) {
         Window window = windows.createWindow(maxTimeMillis + 1 - windows.sizeMillis());
         StateFuture<S> stored = reader.read(summaries, window.startMillis());
         return context -> {

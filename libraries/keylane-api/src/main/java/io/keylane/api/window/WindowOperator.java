@@ -1,5 +1,6 @@
 package io.keylane.api.window;
 
+import org.jspecify.annotations.Nullable;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
@@ -17,7 +18,8 @@ import java.util.function.Supplier;
 
 /**
  * Fires and cleans up windows. A firing timer has no tag. The tag of a cleanup timer is its window's latest time, so
- * the allowed lateness may change between versions of a job.
+ * the allowed lateness may change between versions of a job. For a session, both tags end with its start, which saves a scan. Those of
+ * release 0.3.0 lack it.
  *
  * <p>The timers of one time may fire over several checkpoints, while records see a watermark 1 ms below that time. A
  * record then reads {@code TIMER_TIME} to learn whether its own key's timers have fired.
@@ -41,7 +43,9 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     private static final ValueState<Long> TIMER_TIME =
             ValueState.declare("timer-time", Serializers.LONG).withTtl(Duration.ofMillis(1), time -> time);
 
-    final WindowOptions<T> options;
+    static final char START_SEPARATOR = '@';
+
+ final WindowOptions<T> options;
     final WindowContents<T, S, C> contents;
     private final WindowFunction<K, C, O> function;
 
@@ -59,7 +63,11 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         return 0;
     }
 
-    /** A window can fire until it has closed. */
+    String formatFiringTag(Window window) {
+ return "";
+ }
+
+ /** A window can fire until it has closed. */
     @Override
     public final long getOutputDelayMillis() {
         return options.getClosingTime(getFiringDelayMillis());
@@ -72,7 +80,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
      * Runs {@code callback} with the last window that starts at or before {@code maxTimeMillis}, if there is one. A session may
      * have grown or ended since its timer was set.
      */
-    abstract Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback);
+    abstract Callback<O> findWindow(long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback);
 
     @Override
     public final List<State<?>> getStates() {
@@ -89,21 +97,23 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     }
 
     @Override
-    public final Callback<O> processTimer(K key, Timer timer, StateReader reader) {
-        boolean isFiring = timer.tag().isEmpty();
-        long timeMillis = isFiring ? timer.timeMillis() : Long.parseLong(timer.tag());
-        return findWindow(timeMillis, reader, (context, open, storedSummary, removeSummary) -> {
+    public Callback<O> processTimer(K key, Timer timer, StateReader reader) {
+        String tag = timer.tag();
+        int separatorIndex = tag.indexOf(START_SEPARATOR);
+        int timeLength = separatorIndex < 0 ? tag.length() : separatorIndex;
+        boolean isFiring = timeLength == 0;
+        long timeMillis = isFiring ? timer.timeMillis() : Long.parseLong(tag, 0, timeLength, 10);
+        Long startMillis = separatorIndex < 0 ? null : Long.parseLong(tag, separatorIndex + 1, tag.length(), 10);
+        return findWindow(timeMillis, startMillis, reader, (context, open, storedSummary, removeSummary) -> {
             long currentTimeMillis =
                     isFiring ? getFiringTime(open.window()) : open.window().getMaxTimeMillis();
             if (currentTimeMillis != timeMillis) {
                 if (isFiring && currentTimeMillis > timeMillis) {
-                    context.setTimer(currentTimeMillis);
+                    context.setTimer(currentTimeMillis, formatFiringTag(open.window()));
                 }
                 return;
             }
-            if (!context.isEndOfInput()) {
-                context.put(TIMER_TIME, timer.timeMillis());
-            }
+            recordTimerTime(timer, context);
             if (isFiring) {
                 fireOnTimer(key, open, storedSummary, context);
             }
@@ -114,6 +124,12 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
                 setCleanupTimer(open.window(), context);
             }
         });
+    }
+
+    final void recordTimerTime(Timer timer, KeyContext<O> context) {
+        if (!context.isEndOfInput()) {
+            context.put(TIMER_TIME, timer.timeMillis());
+        }
     }
 
     final long getFiringTime(Window window) {
@@ -148,15 +164,15 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     }
 
     final void setCleanupTimer(Window window, KeyContext<O> context) {
-        context.setTimer(getCleanupTime(window), Long.toString(window.getMaxTimeMillis()));
+        context.setTimer(getCleanupTime(window), window.getMaxTimeMillis() + formatFiringTag(window));
     }
 
-    private long getCleanupTime(Window window) {
+    final long getCleanupTime(Window window) {
         return Window.addSaturating(options.getClosingTime(getFiringTime(window)), getRetentionMillis());
     }
 
     /** No timer fires the window again, so a dead letter takes its contents and does not discard its cleanup. */
-    private void fireOnTimer(K key, OpenWindow<S> open, Supplier<S> storedSummary, KeyContext<O> context) {
+    final void fireOnTimer(K key, OpenWindow<S> open, Supplier<S> storedSummary, KeyContext<O> context) {
         Supplier<C> result = contents.requestContents(open.summary(), context);
         context.continueWith(next -> next.runOutputStep(
                 () -> function.processWindow(ObjectCopier.copyIfMutable(key), open.window(), result.get(), next),

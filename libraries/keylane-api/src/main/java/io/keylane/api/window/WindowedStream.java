@@ -1,5 +1,6 @@
 package io.keylane.api.window;
 
+import io.keylane.api.state.MergeableFunction;
 import io.keylane.api.DataStream;
 import io.keylane.api.KeyedStream;
 import io.keylane.api.function.Output;
@@ -18,6 +19,12 @@ import java.util.function.ToLongFunction;
  * latest time. Until the allowed lateness has passed too, each further record makes it fire again.
  */
 public final class WindowedStream<K, T> {
+    /** Up to this many windows per record, adding it to each costs no more than merging panes. */
+    private static final int MIN_PANE_COUNT = 8;
+
+    /** Bounds the work per record of a function that cannot merge. */
+    private static final int MAX_WINDOWS_PER_RECORD = 10_000;
+
     private final KeyedStream<K, T> input;
     private final Windows windows;
     private final WindowOptions<T> options;
@@ -64,7 +71,7 @@ public final class WindowedStream<K, T> {
         return aggregate(name, new RecordCounter<>(), Serializers.LONG);
     }
 
-    /** Stores one accumulator per window. */
+    /** Stores one accumulator per window, or for a {@link MergeableFunction} one per slide. */
     public <A, R> DataStream<WindowResult<K, R>> aggregate(
             String name, AggregateFunction<T, A, R> function, Serializer<A> accumulatorSerializer) {
         return aggregate(name, function, accumulatorSerializer, WindowedStream::emitResult);
@@ -76,8 +83,11 @@ public final class WindowedStream<K, T> {
             AggregateFunction<T, A, R> function,
             Serializer<A> accumulatorSerializer,
             WindowFunction<K, R, O> windowFunction) {
-        return addOperator(
-                name, new FoldedContents<>(Fold.fromAggregate(function), accumulatorSerializer), windowFunction);
+        var contents = new FoldedContents<>(Fold.fromAggregate(function), accumulatorSerializer);
+        if (function instanceof MergeableFunction && windows instanceof Windows.Sliding sliding && sliding.sizeMillis() / sliding.slideMillis() > MIN_PANE_COUNT) {
+            return input.process(name, new PaneWindowOperator<>(sliding, options, contents, windowFunction));
+        }
+        return addOperator(name, contents, windowFunction);
     }
 
     /**
@@ -90,6 +100,9 @@ public final class WindowedStream<K, T> {
 
     private <S, C, O> DataStream<O> addOperator(
             String name, WindowContents<T, S, C> contents, WindowFunction<K, C, O> function) {
+        if (windows instanceof Windows.Sliding sliding && sliding.sizeMillis() / sliding.slideMillis() > MAX_WINDOWS_PER_RECORD) {
+            throw new IllegalArgumentException("size=%d ms must be at most %d times slide=%d ms, unless the aggregate is a MergeableFunction".formatted(sliding.sizeMillis(), MAX_WINDOWS_PER_RECORD, sliding.slideMillis()));
+        }
         return input.process(
                 name,
                 windows instanceof Windows.Sliding sliding
@@ -101,7 +114,7 @@ public final class WindowedStream<K, T> {
         output.emit(new WindowResult<>(key, window, value));
     }
 
-    private static final class RecordCounter<T> implements AggregateFunction<T, Long, Long> {
+    private static final class RecordCounter<T> implements MergeableFunction<T, Long, Long> {
         @Override
         public Long createAccumulator() {
             return 0L;

@@ -23,16 +23,12 @@ public sealed interface Windows {
 
     /** Windows that start at {@code offsetMillis} plus each multiple of {@code slideMillis}. */
     record Sliding(long sizeMillis, long slideMillis, long offsetMillis) implements Windows {
-        /** Each record is added to each of its windows, so their number bounds the work per record. */
-        private static final int MAX_WINDOWS_PER_RECORD = 10_000;
+        
 
         public Sliding {
             requirePositive("size", sizeMillis);
             requirePositive("slide", slideMillis);
-            if (sizeMillis / slideMillis > MAX_WINDOWS_PER_RECORD) {
-                throw new IllegalArgumentException("size=%d ms must be at most %d times slide=%d ms"
-                        .formatted(sizeMillis, MAX_WINDOWS_PER_RECORD, slideMillis));
-            }
+            
             offsetMillis = Math.floorMod(offsetMillis, slideMillis);
         }
 
@@ -50,6 +46,16 @@ public sealed interface Windows {
                 windows.add(createWindow(Math.subtractExact(timeMillis, latestAgeMillis + index * slideMillis)));
             }
             return windows;
+        }
+
+        /** Returns the first window that ends after {@code timeMillis}. */
+        Window getFirstWindow(long timeMillis) {
+            return getLastWindow(Math.subtractExact(timeMillis, sizeMillis - slideMillis));
+        }
+
+        /** Returns the last window that starts at or before {@code timeMillis}. */
+        Window getLastWindow(long timeMillis) {
+            return createWindow(Math.subtractExact(timeMillis, Math.floorMod(Math.subtractExact(timeMillis, offsetMillis), slideMillis)));
         }
 
         Window createWindow(long startMillis) {

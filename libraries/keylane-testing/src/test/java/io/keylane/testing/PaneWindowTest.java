@@ -1,0 +1,116 @@
+package io.keylane.testing;
+
+import io.keylane.api.state.AggregateFunction;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import io.keylane.api.state.MergeableFunction;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.serialization.Serializers;
+import java.util.SplittableRandom;
+import io.keylane.api.window.Window;
+import io.keylane.api.window.WindowResult;
+import io.keylane.api.window.Windows;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.keylane.testing.RandomInput.Payment;
+
+class PaneWindowTest {
+    private static final int MAX_DELAY_MILLIS = 300;
+
+    /** Sums a hash of each id, so that a result identifies its set of records. */
+    private static class IdSum implements AggregateFunction<Payment, Long, Long> {
+        @Override
+        public Long createAccumulator() {
+            return 0L;
+        }
+
+        @Override
+        public Long add(Payment payment, Long sum) {
+            return sum + new SplittableRandom(payment.id()).nextLong();
+        }
+
+        @Override
+        public Long getResult(Long sum) {
+            return sum;
+        }
+    }
+
+    private static final class MergeableIdSum extends IdSum implements MergeableFunction<Payment, Long, Long> {
+        @Override
+        public Long merge(Long first, Long second) {
+            return first + second;
+        }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("io.keylane.testing.RandomInput#generateSeeds")
+    void continuesWindowsWithoutPanesThroughRestartsAndRescaling(long seed) {
+        Random random = new Random(seed);
+        Windows.Sliding windows = chooseWindows(seed, random);
+        List<Payment> payments = RandomInput.generatePayments(random, 400, MAX_DELAY_MILLIS);
+        JobHarness harness = JobHarness.builder(createJob(windows, new IdSum(), MAX_DELAY_MILLIS, 0)).setSeed(seed).start();
+        harness.addRecords("payments", payments.subList(0, 80));
+
+        harness.upgradeJob(createJob(windows, new MergeableIdSum(), MAX_DELAY_MILLIS, 0));
+        RandomInput.addWithFailures(harness, "payments", payments.subList(80, 400), random);
+        harness.endInput();
+
+        Map<Map.Entry<String, Window>, Long> sums = new HashMap<>();
+        for (Payment payment : payments) {
+            LongStream.rangeClosed(payment.timeMillis() - windows.sizeMillis() + 1, payment.timeMillis())
+                    .filter(start -> Math.floorMod(start, windows.slideMillis()) == windows.offsetMillis())
+                    .forEach(start -> sums.merge(Map.entry(payment.card(), new Window(start, start + windows.sizeMillis())), new IdSum().add(payment, 0L), Long::sum));
+        }
+        assertThat(listResults(harness)).isEqualTo(sums.entrySet().stream().map(entry -> new WindowResult<>(entry.getKey().getKey(), entry.getKey().getValue(), entry.getValue()).toString()).sorted().toList());
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("io.keylane.testing.RandomInput#generateSeeds")
+    void treatsLateRecordsLikeWindowsWithoutPanes(long seed) {
+        JobHarness expected = runWithLateRecords(seed, new IdSum());
+
+        JobHarness actual = runWithLateRecords(seed, new MergeableIdSum());
+
+        assertThat(listResults(actual)).isEqualTo(listResults(expected));
+        for (RecordOutcome outcome : List.of(RecordOutcome.LATE, RecordOutcome.DROPPED)) {
+            assertThat(actual.getRecordCount(outcome)).isPositive().isEqualTo(expected.getRecordCount(outcome));
+        }
+    }
+
+    private static JobHarness runWithLateRecords(long seed, IdSum function) {
+        Random random = new Random(seed);
+        JobHarness harness = JobHarness.builder(createJob(chooseWindows(seed, random), function, 1_000_000, seed % 3 * 70)).setSeed(seed).start();
+        int id = 0;
+        for (long watermark = 0; watermark < 3000; watermark += random.nextInt(300)) {
+            harness.advanceEventTime(watermark);
+            for (int count = 0; count < 8; count++) {
+                harness.addRecords("payments", new Payment(id++, "card-" + random.nextInt(4), watermark + random.nextInt(-1500, 1500), 0));
+            }
+        }
+        harness.runUntilIdle();
+        harness.endInput();
+        return harness;
+    }
+
+    private static Windows.Sliding chooseWindows(long seed, Random random) {
+        long slideMillis = random.nextInt(30, 60);
+        return new Windows.Sliding(slideMillis * random.nextInt(9, 14) + seed % 2 * random.nextInt(1, 30), slideMillis, random.nextInt(100));
+    }
+
+    private static List<String> listResults(JobHarness harness) {
+        return harness.getOutput(Object.class).stream().map(Object::toString).sorted().toList();
+    }
+
+    private static GraphJob createJob(Windows windows, IdSum function, long maxDelayMillis, long latenessMillis) {
+        return new GraphJob(graph -> RandomInput.readPayments(graph, "payments", maxDelayMillis)
+                .window(windows, Payment::timeMillis)
+                .withAllowedLateness(Duration.ofMillis(latenessMillis))
+                .aggregate("card", function, Serializers.LONG)
+                .writeTo(Placeholders.createSink()));
+    }
+}
