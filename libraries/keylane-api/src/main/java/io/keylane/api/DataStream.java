@@ -111,7 +111,7 @@ public final class DataStream<T> {
     public <K> KeyedStream<K, T> keyBy(
             Function<? super T, ? extends K> keySelector, Serializer<K> keySerializer, Serializer<T> recordSerializer) {
         keySerializer.checkUsableForKeys();
-        return new KeyedStream<>(this, keySelector, keySerializer, recordSerializer, null);
+        return new KeyedStream<>(this, keySelector, keySerializer, recordSerializer, null, null);
     }
 
     /** Publishes each record exactly once, when its checkpoint has completed. */

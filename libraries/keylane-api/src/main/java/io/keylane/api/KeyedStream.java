@@ -1,5 +1,10 @@
 package io.keylane.api;
 
+import io.keylane.api.temporal.IntervalJoinFunction;
+import io.keylane.api.temporal.JoinInterval;
+import io.keylane.api.temporal.OrderingFunction;
+import io.keylane.api.temporal.PatternFunction;
+import io.keylane.api.temporal.SequencePattern;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.Either;
 import io.keylane.api.function.InvalidRecordException;
@@ -32,17 +37,21 @@ public final class KeyedStream<K, T> {
     private final Serializer<T> recordSerializer;
     private final @Nullable DeadLetterPolicy deadLetters;
 
+    /** Null unless operators receive each key's records in the order of this time. */
+    private final @Nullable ToLongFunction<? super T> orderingTime;
+
     KeyedStream(
             DataStream<T> input,
             Function<? super T, ? extends K> keySelector,
             Serializer<K> keySerializer,
             Serializer<T> recordSerializer,
-            @Nullable DeadLetterPolicy deadLetters) {
+            @Nullable DeadLetterPolicy deadLetters, @Nullable ToLongFunction<? super T> orderingTime) {
         this.input = input;
         this.keySelector = keySelector;
         this.keySerializer = keySerializer;
         this.recordSerializer = recordSerializer;
         this.deadLetters = deadLetters;
+this.orderingTime = orderingTime;
     }
 
     /**
@@ -60,7 +69,7 @@ public final class KeyedStream<K, T> {
      */
     public KeyedStream<K, T> withDeadLetters(SideOutput<DeadLetter> tag, Predicate<? super Exception> isInvalidRecord) {
         return new KeyedStream<>(
-                input, keySelector, keySerializer, recordSerializer, new DeadLetterPolicy(tag, isInvalidRecord));
+                input, keySelector, keySerializer, recordSerializer, new DeadLetterPolicy(tag, isInvalidRecord), orderingTime);
     }
 
     /**
@@ -71,13 +80,34 @@ public final class KeyedStream<K, T> {
         if (!keySerializer.getFormat().equals(other.keySerializer.getFormat())) {
             throw new IllegalArgumentException("Connected streams need one key format, but have '%s' and '%s'"
                     .formatted(keySerializer.getFormat(), other.keySerializer.getFormat()));
+        } else if (orderingTime != null || other.orderingTime != null) {
+            throw new IllegalArgumentException("orderByEventTime must follow connect, so that it orders both inputs together");
         }
         return new KeyedStream<>(
                 input.<Either<T, B>>map(Either.First::new).union(other.input.<Either<T, B>>map(Either.Second::new)),
                 record -> record.<K>map(keySelector, other.keySelector),
                 keySerializer,
                 new EitherSerializer<>(recordSerializer, other.recordSerializer),
-                deadLetters != null ? deadLetters : other.deadLetters);
+                deadLetters != null ? deadLetters : other.deadLetters, null);
+    }
+
+    /**
+     * Makes the following operator store each record until the watermark has reached it, and process a key's records by time, and then
+     * by arrival. A record that is behind the watermark is processed at once, and counted as late.
+     */
+    public KeyedStream<K, T> orderByEventTime(ToLongFunction<? super T> eventTimeMillis) {
+        return new KeyedStream<>(input, keySelector, keySerializer, recordSerializer, deadLetters, eventTimeMillis);
+    }
+
+    /** Emits what {@code joiner} returns for each pair of a key's records that {@code interval} accepts, when both have arrived. */
+    public <B, O> DataStream<O> joinWithin(String name, KeyedStream<K, B> other, JoinInterval<T, B> interval, BiFunction<? super T, ? super B, ? extends O> joiner) {
+        return connect(other).process(name, new IntervalJoinFunction<>(interval, recordSerializer, other.recordSerializer, joiner));
+    }
+
+    /** Emits the records of each match of {@code pattern} in a key's records, which it orders by {@code eventTimeMillis}. */
+    public DataStream<List<T>> matchPattern(String name, SequencePattern<T> pattern, ToLongFunction<? super T> eventTimeMillis) {
+        return new KeyedStream<>(input.filter(pattern::dependsOnRecord), keySelector, keySerializer, recordSerializer, deadLetters, eventTimeMillis)
+                .process(name, new PatternFunction<>(pattern, eventTimeMillis, recordSerializer));
     }
 
     /** Groups each key's records into windows. {@code eventTimeMillis} must follow the time of the job's watermark. */
@@ -97,6 +127,10 @@ public final class KeyedStream<K, T> {
 
     /** Adds a keyed operator. {@code name} identifies its state and timers in storage. */
     public <O> DataStream<O> process(String name, KeyedFunction<K, T, O> function) {
+        return addOperator(name, orderingTime == null ? function : new OrderingFunction<>(function, orderingTime, recordSerializer));
+    }
+
+    private <O> DataStream<O> addOperator(String name, KeyedFunction<K, T, O> function) {
         input.getGraph().reserveName(name);
         List<State<?>> states = List.copyOf(function.getStates());
         Set<String> stateNames = new HashSet<>();

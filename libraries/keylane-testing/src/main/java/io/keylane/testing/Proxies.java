@@ -17,7 +17,7 @@ final class Proxies {
             "isSpeculative",
             "countRecord",
             "runOutputStep",
-            "removeRange",
+            "removeRange", "setDeadLetterInput",
             "getExpiryWatermark");
 
     private Proxies() {}

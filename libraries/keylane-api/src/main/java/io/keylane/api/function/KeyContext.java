@@ -136,6 +136,9 @@ public interface KeyContext<O> extends StateReader, Output<O> {
         return false;
     }
 
+    /** For a function that processes a stored record in a timer: makes {@code record} the input of the timer's dead letter. */
+    default void setDeadLetterInput(Object record) {}
+
     /** Counts the current record in the job's status and metrics. */
     default void countRecord(RecordOutcome outcome) {}
 

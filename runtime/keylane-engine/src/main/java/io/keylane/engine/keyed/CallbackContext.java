@@ -193,6 +193,11 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     @Override
+    public void setDeadLetterInput(Object record) {
+        getWriteSet().deadLetterInput = record;
+    }
+
+    @Override
     public void countRecord(RecordOutcome outcome) {
         getInvocation().countOutcome(Objects.requireNonNull(outcome, "outcome"));
     }

@@ -133,13 +133,14 @@ final class FunctionRunner {
     }
 
     private void emitDeadLetter(Invocation invocation, WriteSet writeSet, Exception exception) {
-        writeSet.clear();
+ Object input = writeSet.deadLetterInput;
+ writeSet.clear();
         invocation.truncateOutcomes(0);
         invocation.callback = null;
         discardDeferredWork(invocation);
         if (invocation.isProcessingTimer) {
             deleteFiredTimer(invocation, context);
         }
-        context.emitDeadLetter(invocation.readOriginalInput(), exception);
+        context.emitDeadLetter(input != null ? input : invocation.readOriginalInput(), exception);
     }
 }

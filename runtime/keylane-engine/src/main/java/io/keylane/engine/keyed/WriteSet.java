@@ -59,6 +59,9 @@ final class WriteSet {
     /** The same for ranges of storage keys. */
     private List<KeyRange> removedRanges = List.of();
 
+    /** Replaces the invocation's input in its dead letter. */
+    @Nullable Object deadLetterInput;
+
     /** The result of {@link #getStateBytes} after overwritten entries were last removed. */
     private int deduplicatedBytes;
 
@@ -227,6 +230,7 @@ final class WriteSet {
     }
 
     void clear() {
+ deadLetterInput = null;
         if (entryChunks.size() > 1) {
             entryChunks.subList(0, entryChunks.size() - 1).clear();
             fullChunkBytes = 0;

@@ -1,0 +1,96 @@
+package io.keylane.api.temporal;
+
+import io.keylane.api.function.Callback;
+import java.time.Duration;
+import io.keylane.api.function.KeyedFunction;
+import java.util.List;
+import io.keylane.api.state.MapState;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.api.state.StateFuture;
+import io.keylane.api.function.StateReader;
+import java.util.stream.Stream;
+import io.keylane.api.function.Timer;
+import java.util.function.ToLongFunction;
+import io.keylane.api.state.ValueState;
+/**
+ * Passes each key's records to another function in the order of their times. Jobs call {@code KeyedStream.orderByEventTime}.
+ *
+ * <p>Each stored record has a timer 1 ms before its time, whose tag sorts after all others. It thus runs between the function's earlier
+ * timers and those of its own time. It expires afterwards, which needs no delete, and also holds if it becomes a dead letter.
+ */
+public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
+    private static final String TAG_PREFIX = Character.toString(Character.MAX_CODE_POINT);
+    private static final Duration TTL = Duration.ofMillis(1);
+
+    record Sequence(long nextNumber, long maxTimeMillis) {}
+
+    private static final ValueState<Sequence> SEQUENCE = ValueState.declare("ordering-sequence", Serializers.forStrictRecord(Sequence.class)).withTtl(TTL, Sequence::maxTimeMillis);
+
+    private final KeyedFunction<K, T, O> function;
+    private final ToLongFunction<? super T> eventTimeMillis;
+    private final MapState<TimeKey, T> records;
+
+    public OrderingFunction(KeyedFunction<K, T, O> function, ToLongFunction<? super T> eventTimeMillis, Serializer<T> recordSerializer) {
+        this.function = function;
+        this.eventTimeMillis = eventTimeMillis;
+        records = MapState.declare("ordering-records", TimeKey.SERIALIZER, recordSerializer).withTtl(TTL, eventTimeMillis);
+    }
+
+    @Override
+    public List<State<?>> getStates() {
+        return Stream.concat(function.getStates().stream(), Stream.<State<?>>of(records, SEQUENCE)).toList();
+    }
+
+    @Override
+    public Callback<O> processRecord(K key, T record, StateReader reader) {
+        long timeMillis = eventTimeMillis.applyAsLong(record);
+        StateFuture<Sequence> stored = reader.read(SEQUENCE);
+        return context -> {
+            if (timeMillis <= context.getWatermark()) {
+                context.countRecord(RecordOutcome.LATE);
+                context.continueWith(function.processRecord(key, record, context));
+                return;
+            }
+            Sequence sequence = stored.getOrDefault(new Sequence(0, timeMillis));
+            context.put(SEQUENCE, new Sequence(sequence.nextNumber + 1, Math.max(timeMillis, sequence.maxTimeMillis)));
+            context.put(records, new TimeKey(timeMillis, sequence.nextNumber), record);
+            String digits = Long.toString(sequence.nextNumber);
+            // The length makes the tags sort like their numbers.
+            context.setTimer(timeMillis - 1, TAG_PREFIX + (char) ('a' + digits.length()) + digits);
+        };
+    }
+
+    @Override
+    public Callback<O> processTimer(K key, Timer timer, StateReader reader) {
+        if (!timer.tag().startsWith(TAG_PREFIX)) {
+            return function.processTimer(key, timer, reader);
+        }
+        TimeKey timeKey = new TimeKey(timer.timeMillis() + 1, Long.parseLong(timer.tag().substring(TAG_PREFIX.length() + 1)));
+        StateFuture<T> stored = reader.read(records, timeKey);
+        return context -> {
+            T record = stored.get();
+            if (record == null) {
+                // It has expired while the job did not declare this operator.
+                context.countRecord(RecordOutcome.DROPPED);
+                return;
+            } else if (context.isEndOfInput()) {
+                context.remove(records, timeKey);
+            }
+            context.setDeadLetterInput(records.getValueSerializer().isImmutable() ? record : stored.getOrDefault(record));
+            context.continueWith(function.processRecord(key, record, context));
+        };
+    }
+
+    @Override
+    public long getCleanupWatermark(long watermark) {
+        return function.getCleanupWatermark(watermark);
+    }
+
+    @Override
+    public long getOutputDelayMillis() {
+        return function.getOutputDelayMillis();
+    }
+}
