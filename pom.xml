@@ -25,6 +25,8 @@
     <module>libraries/keylane-avro</module>
     <module>libraries/keylane-protobuf</module>
     <module>libraries/keylane-files</module>
+    <module>libraries/keylane-parquet</module>
+    <module>libraries/keylane-sketches</module>
     <module>libraries/keylane-testing</module>
     <module>tools/keylane-admin</module>
     <module>tools/keylane-transfer</module>
@@ -140,6 +142,16 @@
       <dependency>
         <groupId>io.keylane</groupId>
         <artifactId>keylane-files</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-sketches</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-parquet</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

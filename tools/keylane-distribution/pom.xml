@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-sketches</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-chaos</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -27,6 +27,7 @@ public final class JobGraph {
     private @Nullable List<GraphNode> finalNodes;
     private GraphInterceptor interceptor = GraphInterceptor.NONE;
     private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
+    private @Nullable Duration maxWatermarkDrift;
 
     /** Returns the graph that {@code job} defines for {@code arguments}. */
     public static JobGraph buildGraph(Job job, List<String> arguments) {
@@ -88,6 +89,22 @@ public final class JobGraph {
     }
 
     /** Saturates at {@link Long#MAX_VALUE}. */
+    /**
+     * Pauses each partition whose watermark is more than {@code drift} ahead of the job's. That bounds the state that waits for the
+     * watermark in a backfill. It is off by default, because a silent partition without an idle timeout then stops all input, and event
+     * time advances by at most {@code drift} per exchange of watermarks. See journal/backfill.md.
+     */
+    public void setMaxWatermarkDrift(Duration drift) {
+        if (drift.isNegative()) {
+            throw new IllegalArgumentException("drift=%s must not be negative".formatted(drift));
+        }
+        maxWatermarkDrift = drift;
+    }
+
+    public @Nullable Duration getMaxWatermarkDrift() {
+        return maxWatermarkDrift;
+    }
+
     public long getMaxEventTimeLeadMillis() {
         return TimeUnit.MILLISECONDS.convert(maxEventTimeLead);
     }

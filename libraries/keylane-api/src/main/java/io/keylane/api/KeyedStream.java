@@ -1,10 +1,5 @@
 package io.keylane.api;
 
-import io.keylane.api.temporal.IntervalJoinFunction;
-import io.keylane.api.temporal.JoinInterval;
-import io.keylane.api.temporal.OrderingFunction;
-import io.keylane.api.temporal.PatternFunction;
-import io.keylane.api.temporal.SequencePattern;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.Either;
 import io.keylane.api.function.InvalidRecordException;
@@ -18,6 +13,11 @@ import io.keylane.api.rolling.RollingState;
 import io.keylane.api.rolling.RollingValues;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
+import io.keylane.api.temporal.IntervalJoinFunction;
+import io.keylane.api.temporal.JoinInterval;
+import io.keylane.api.temporal.OrderingFunction;
+import io.keylane.api.temporal.PatternFunction;
+import io.keylane.api.temporal.SequencePattern;
 import io.keylane.api.window.WindowedStream;
 import io.keylane.api.window.Windows;
 import java.util.HashSet;
@@ -45,13 +45,14 @@ public final class KeyedStream<K, T> {
             Function<? super T, ? extends K> keySelector,
             Serializer<K> keySerializer,
             Serializer<T> recordSerializer,
-            @Nullable DeadLetterPolicy deadLetters, @Nullable ToLongFunction<? super T> orderingTime) {
+            @Nullable DeadLetterPolicy deadLetters,
+            @Nullable ToLongFunction<? super T> orderingTime) {
         this.input = input;
         this.keySelector = keySelector;
         this.keySerializer = keySerializer;
         this.recordSerializer = recordSerializer;
         this.deadLetters = deadLetters;
-this.orderingTime = orderingTime;
+        this.orderingTime = orderingTime;
     }
 
     /**
@@ -69,7 +70,12 @@ this.orderingTime = orderingTime;
      */
     public KeyedStream<K, T> withDeadLetters(SideOutput<DeadLetter> tag, Predicate<? super Exception> isInvalidRecord) {
         return new KeyedStream<>(
-                input, keySelector, keySerializer, recordSerializer, new DeadLetterPolicy(tag, isInvalidRecord), orderingTime);
+                input,
+                keySelector,
+                keySerializer,
+                recordSerializer,
+                new DeadLetterPolicy(tag, isInvalidRecord),
+                orderingTime);
     }
 
     /**
@@ -81,14 +87,16 @@ this.orderingTime = orderingTime;
             throw new IllegalArgumentException("Connected streams need one key format, but have '%s' and '%s'"
                     .formatted(keySerializer.getFormat(), other.keySerializer.getFormat()));
         } else if (orderingTime != null || other.orderingTime != null) {
-            throw new IllegalArgumentException("orderByEventTime must follow connect, so that it orders both inputs together");
+            throw new IllegalArgumentException(
+                    "orderByEventTime must follow connect, so that it orders both inputs together");
         }
         return new KeyedStream<>(
                 input.<Either<T, B>>map(Either.First::new).union(other.input.<Either<T, B>>map(Either.Second::new)),
                 record -> record.<K>map(keySelector, other.keySelector),
                 keySerializer,
                 new EitherSerializer<>(recordSerializer, other.recordSerializer),
-                deadLetters != null ? deadLetters : other.deadLetters, null);
+                deadLetters != null ? deadLetters : other.deadLetters,
+                null);
     }
 
     /**
@@ -100,13 +108,25 @@ this.orderingTime = orderingTime;
     }
 
     /** Emits what {@code joiner} returns for each pair of a key's records that {@code interval} accepts, when both have arrived. */
-    public <B, O> DataStream<O> joinWithin(String name, KeyedStream<K, B> other, JoinInterval<T, B> interval, BiFunction<? super T, ? super B, ? extends O> joiner) {
-        return connect(other).process(name, new IntervalJoinFunction<>(interval, recordSerializer, other.recordSerializer, joiner));
+    public <B, O> DataStream<O> joinWithin(
+            String name,
+            KeyedStream<K, B> other,
+            JoinInterval<T, B> interval,
+            BiFunction<? super T, ? super B, ? extends O> joiner) {
+        return connect(other)
+                .process(name, new IntervalJoinFunction<>(interval, recordSerializer, other.recordSerializer, joiner));
     }
 
     /** Emits the records of each match of {@code pattern} in a key's records, which it orders by {@code eventTimeMillis}. */
-    public DataStream<List<T>> matchPattern(String name, SequencePattern<T> pattern, ToLongFunction<? super T> eventTimeMillis) {
-        return new KeyedStream<>(input.filter(pattern::dependsOnRecord), keySelector, keySerializer, recordSerializer, deadLetters, eventTimeMillis)
+    public DataStream<List<T>> matchPattern(
+            String name, SequencePattern<T> pattern, ToLongFunction<? super T> eventTimeMillis) {
+        return new KeyedStream<>(
+                        input.filter(pattern::dependsOnRecord),
+                        keySelector,
+                        keySerializer,
+                        recordSerializer,
+                        deadLetters,
+                        eventTimeMillis)
                 .process(name, new PatternFunction<>(pattern, eventTimeMillis, recordSerializer));
     }
 
@@ -127,7 +147,9 @@ this.orderingTime = orderingTime;
 
     /** Adds a keyed operator. {@code name} identifies its state and timers in storage. */
     public <O> DataStream<O> process(String name, KeyedFunction<K, T, O> function) {
-        return addOperator(name, orderingTime == null ? function : new OrderingFunction<>(function, orderingTime, recordSerializer));
+        return addOperator(
+                name,
+                orderingTime == null ? function : new OrderingFunction<>(function, orderingTime, recordSerializer));
     }
 
     private <O> DataStream<O> addOperator(String name, KeyedFunction<K, T, O> function) {

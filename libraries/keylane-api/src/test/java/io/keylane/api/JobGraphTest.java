@@ -95,7 +95,9 @@ class JobGraphTest {
     @Test
     void refusesInvalidWindowsCallsAndPages() {
         assertThatThrownBy(() -> Windows.createTumbling(Duration.ofNanos(10))).hasMessageContaining("size=0 ms");
-        assertThatThrownBy(() -> keyByValue(input).window(Windows.createSliding(Duration.ofDays(1), Duration.ofMillis(1)), String::length).reduce("sliding", String::concat))
+        assertThatThrownBy(() -> keyByValue(input)
+                        .window(Windows.createSliding(Duration.ofDays(1), Duration.ofMillis(1)), String::length)
+                        .reduce("sliding", String::concat))
                 .hasMessageContaining("at most 10000 times slide=1 ms");
         assertThatThrownBy(() -> Windows.createSessions(Duration.ZERO)).hasMessageContaining("gap=0 ms");
         assertThatThrownBy(() -> keyByValue(input)

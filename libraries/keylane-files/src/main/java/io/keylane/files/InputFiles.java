@@ -4,8 +4,6 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.FileOrder;
 import io.keylane.api.connector.FileSignature;
 import io.keylane.api.connector.PartitionOffset;
-import io.keylane.api.serialization.ResolvingFormat;
-import io.keylane.json.JsonFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -21,8 +19,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +60,8 @@ final class InputFiles {
      * Returns the content of {@code channel}, which is open for {@code file}, and decompresses gzip. A file of another kind fails
      * as a whole, rather than line by line. The caller closes the result.
      */
-    static InputStream openContent(Path file, FileChannel channel, JsonFormat<?> format) throws IOException {
+    static InputStream openContent(
+            Path file, FileChannel channel, Function<FileSignature, @Nullable String> findMismatch) throws IOException {
         FileSignature signature = FileSignature.findSignature(Channels.newInputStream(channel.position(0)));
         boolean isCompressed = signature == FileSignature.GZIP;
         if (isCompressed) {
@@ -70,20 +69,12 @@ final class InputFiles {
                 signature = FileSignature.findSignature(content);
             }
         }
-        if (signature == null
-                || signature == FileSignature.UTF_16
-                || (signature == FileSignature.JSON_ARRAY && !readsObjects(format))) {
+        String mismatch = signature == null || signature == FileSignature.UTF_16 ? null : findMismatch.apply(signature);
+        if (mismatch == null) {
             InputStream input = Channels.newInputStream(channel.position(0));
             return isCompressed ? new GzipMembers(input) : input;
         }
-        throw new ConnectorException((isCompressed ? "After decompression, " : "") + signature.describeMismatch(file));
-    }
-
-    private static boolean readsObjects(JsonFormat<?> format) {
-        String kind = Objects.requireNonNull(ResolvingFormat.parseFormat(format.getFormat()))
-                .parseStructure()
-                .kind();
-        return kind.equals("record") || kind.equals("Map");
+        throw new ConnectorException((isCompressed ? "After decompression, " : "") + mismatch);
     }
 
     List<Path> getFiles() {

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonLinesSource<T> implements Source<T> {
     private final Path path;
-    private final JsonFormat<T> format;
+    private final FileFormat<T> format;
     private final boolean isSequential;
     private @Nullable List<PartitionOffset> partitions;
 
-    private JsonLinesSource(Path path, JsonFormat<T> format, boolean isSequential) {
+    JsonLinesSource(Path path, FileFormat<T> format, boolean isSequential) {
         this.path = LocalPaths.requireLocalPath(path).toAbsolutePath().normalize();
         this.format = format;
         this.isSequential = isSequential;
@@ -28,7 +28,7 @@ public final class JsonLinesSource<T> implements Source<T> {
 
     /** Files and directories under {@code path} whose names start with a dot or an underscore are not read. */
     public static <T> JsonLinesSource<T> create(Path path, JsonFormat<T> format) {
-        return new JsonLinesSource<>(path, format, true);
+        return new JsonLinesSource<>(path, new JsonLinesFormat<>(format), true);
     }
 
     /** Returns a source whose tasks read the files in parallel. Records of different files then have no order, also for one key. */
@@ -52,6 +52,6 @@ public final class JsonLinesSource<T> implements Source<T> {
 
     @Override
     public SourceReader<T> openReader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
-        return JsonLinesReader.startReader(path, format, List.copyOf(startOffsets), wakeUp);
+        return FileSequenceReader.startReader(path, format, List.copyOf(startOffsets), wakeUp);
     }
 }

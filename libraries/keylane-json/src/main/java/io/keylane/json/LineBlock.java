@@ -30,7 +30,7 @@ public final class LineBlock<T> {
     private final Map<Integer, RuntimeException> failuresByIndex = new HashMap<>();
     private int lineCount;
 
-    LineBlock(JsonFormat<T> format, Charset charset, int maxLineCount) {
+    public LineBlock(JsonFormat<T> format, Charset charset, int maxLineCount) {
         this.format = format;
         this.charset = charset;
         startOffsets = new int[maxLineCount + 1];
@@ -38,12 +38,18 @@ public final class LineBlock<T> {
         values = new ArrayList<>(maxLineCount);
     }
 
-    void addLine(long lineNumber, ByteWriter line) {
+    public void addLine(long lineNumber, ByteWriter line) {
         // A separate write of the LF would double the array of a long line.
         line.writeByte('\n');
         bytes.writeBytes(line.getArray(), 0, line.getSize());
         lineNumbers[lineCount++] = lineNumber;
         startOffsets[lineCount] = bytes.getSize();
+    }
+
+    /** Adds a record of another format that has no JSON. */
+    public void addInvalidLine(long lineNumber, ByteWriter line, String message) {
+        errorsByIndex.put(lineCount, message);
+        addLine(lineNumber, line);
     }
 
     public int getByteCount() {
@@ -82,7 +88,7 @@ public final class LineBlock<T> {
     }
 
     public void parseLines() {
-        ObjectReader sequenceReader = lineCount > 1 ? format.findSequenceReader() : null;
+        ObjectReader sequenceReader = lineCount > 1 && errorsByIndex.isEmpty() ? format.findSequenceReader() : null;
         if (sequenceReader != null
                 && charset.equals(StandardCharsets.UTF_8)
                 && bytes.getSize() <= LineReader.MAX_LINE_BYTES
@@ -112,7 +118,9 @@ public final class LineBlock<T> {
     }
 
     private @Nullable T parseLine(int index) {
-        if (getLength(index) > LineReader.MAX_LINE_BYTES) {
+        if (errorsByIndex.containsKey(index)) {
+            return null;
+        } else if (getLength(index) > LineReader.MAX_LINE_BYTES) {
             errorsByIndex.put(index, "the line exceeds the limit of %d bytes".formatted(LineReader.MAX_LINE_BYTES));
             return null;
         }

@@ -127,6 +127,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
         }
 
         @Override
+        public boolean isPaused(int partition) {
+            return output.isPaused(partition);
+        }
+
+        @Override
         public boolean isFull() {
             return output.isFull();
         }

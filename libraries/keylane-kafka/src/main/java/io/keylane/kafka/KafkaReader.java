@@ -65,7 +65,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             if (reader.response == null && queue.isEmpty()) {
                 break;
             }
-            Response response = reader.openResponse();
+            Response response = output.isPaused(reader.partitionQueue.partition) ? null : reader.openResponse();
             recordCount += response == null ? 0 : reader.emitRecords(response, output, maxRecordCount - recordCount);
             unproductiveCount = response != null && reader.response == null ? 0 : unproductiveCount + 1;
             if (recordCount < maxRecordCount && polledBytes < MAX_POLL_BYTES) {

@@ -17,7 +17,8 @@ final class Proxies {
             "isSpeculative",
             "countRecord",
             "runOutputStep",
-            "removeRange", "setDeadLetterInput",
+            "removeRange",
+            "setDeadLetterInput",
             "getExpiryWatermark");
 
     private Proxies() {}

@@ -1,23 +1,24 @@
 package io.keylane.testing;
 
-import io.keylane.api.state.AggregateFunction;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.keylane.api.state.MergeableFunction;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.serialization.Serializers;
-import java.util.SplittableRandom;
+import io.keylane.api.state.AggregateFunction;
+import io.keylane.api.state.MergeableFunction;
 import io.keylane.api.window.Window;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.testing.RandomInput.Payment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class PaneWindowTest {
     private static final int MAX_DELAY_MILLIS = 300;
@@ -53,7 +54,9 @@ class PaneWindowTest {
         Random random = new Random(seed);
         Windows.Sliding windows = chooseWindows(seed, random);
         List<Payment> payments = RandomInput.generatePayments(random, 400, MAX_DELAY_MILLIS);
-        JobHarness harness = JobHarness.builder(createJob(windows, new IdSum(), MAX_DELAY_MILLIS, 0)).setSeed(seed).start();
+        JobHarness harness = JobHarness.builder(createJob(windows, new IdSum(), MAX_DELAY_MILLIS, 0))
+                .setSeed(seed)
+                .start();
         harness.addRecords("payments", payments.subList(0, 80));
 
         harness.upgradeJob(createJob(windows, new MergeableIdSum(), MAX_DELAY_MILLIS, 0));
@@ -64,9 +67,18 @@ class PaneWindowTest {
         for (Payment payment : payments) {
             LongStream.rangeClosed(payment.timeMillis() - windows.sizeMillis() + 1, payment.timeMillis())
                     .filter(start -> Math.floorMod(start, windows.slideMillis()) == windows.offsetMillis())
-                    .forEach(start -> sums.merge(Map.entry(payment.card(), new Window(start, start + windows.sizeMillis())), new IdSum().add(payment, 0L), Long::sum));
+                    .forEach(start -> sums.merge(
+                            Map.entry(payment.card(), new Window(start, start + windows.sizeMillis())),
+                            new IdSum().add(payment, 0L),
+                            Long::sum));
         }
-        assertThat(listResults(harness)).isEqualTo(sums.entrySet().stream().map(entry -> new WindowResult<>(entry.getKey().getKey(), entry.getKey().getValue(), entry.getValue()).toString()).sorted().toList());
+        assertThat(listResults(harness))
+                .isEqualTo(sums.entrySet().stream()
+                        .map(entry -> new WindowResult<>(
+                                        entry.getKey().getKey(), entry.getKey().getValue(), entry.getValue())
+                                .toString())
+                        .sorted()
+                        .toList());
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -84,12 +96,17 @@ class PaneWindowTest {
 
     private static JobHarness runWithLateRecords(long seed, IdSum function) {
         Random random = new Random(seed);
-        JobHarness harness = JobHarness.builder(createJob(chooseWindows(seed, random), function, 1_000_000, seed % 3 * 70)).setSeed(seed).start();
+        JobHarness harness = JobHarness.builder(
+                        createJob(chooseWindows(seed, random), function, 1_000_000, seed % 3 * 70))
+                .setSeed(seed)
+                .start();
         int id = 0;
         for (long watermark = 0; watermark < 3000; watermark += random.nextInt(300)) {
             harness.advanceEventTime(watermark);
             for (int count = 0; count < 8; count++) {
-                harness.addRecords("payments", new Payment(id++, "card-" + random.nextInt(4), watermark + random.nextInt(-1500, 1500), 0));
+                harness.addRecords(
+                        "payments",
+                        new Payment(id++, "card-" + random.nextInt(4), watermark + random.nextInt(-1500, 1500), 0));
             }
         }
         harness.runUntilIdle();
@@ -99,11 +116,17 @@ class PaneWindowTest {
 
     private static Windows.Sliding chooseWindows(long seed, Random random) {
         long slideMillis = random.nextInt(30, 60);
-        return new Windows.Sliding(slideMillis * random.nextInt(9, 14) + seed % 2 * random.nextInt(1, 30), slideMillis, random.nextInt(100));
+        return new Windows.Sliding(
+                slideMillis * random.nextInt(9, 14) + seed % 2 * random.nextInt(1, 30),
+                slideMillis,
+                random.nextInt(100));
     }
 
     private static List<String> listResults(JobHarness harness) {
-        return harness.getOutput(Object.class).stream().map(Object::toString).sorted().toList();
+        return harness.getOutput(Object.class).stream()
+                .map(Object::toString)
+                .sorted()
+                .toList();
     }
 
     private static GraphJob createJob(Windows windows, IdSum function, long maxDelayMillis, long latenessMillis) {

@@ -1,43 +1,45 @@
 package io.keylane.testing;
 
-import java.util.ArrayList;
-import io.keylane.api.function.Callback;
-import java.util.stream.Collectors;
-import java.util.Comparator;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.api.DataStream;
-import io.keylane.api.function.DeadLetter;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.HashSet;
-import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.JobGraph;
-import io.keylane.api.temporal.JoinInterval;
-import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.KeyedStream;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.InvalidRecordException;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
+import io.keylane.api.state.State;
+import io.keylane.api.temporal.JoinInterval;
+import io.keylane.api.temporal.SequencePattern;
+import io.keylane.testing.RandomInput.Payment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Predicate;
 import java.util.Random;
-import io.keylane.api.function.RecordOutcome;
-import io.keylane.api.temporal.SequencePattern;
 import java.util.Set;
-import io.keylane.api.function.SideOutput;
-import io.keylane.api.state.State;
-import io.keylane.api.function.StateReader;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.keylane.api.function.Timer;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.keylane.testing.RandomInput.Payment;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class TemporalOperatorTest {
     private static final int MAX_DELAY_MILLIS = 300;
 
     record Ids(String card, List<Integer> ids) {
         static Ids fromPayments(List<Payment> payments) {
-            return new Ids(payments.get(0).card(), payments.stream().map(Payment::id).toList());
+            return new Ids(
+                    payments.get(0).card(), payments.stream().map(Payment::id).toList());
         }
     }
 
@@ -70,13 +72,18 @@ class TemporalOperatorTest {
     void ordersRecordsAndTimersByTime(long seed) {
         Random random = new Random(seed);
         List<Payment> payments = RandomInput.generatePayments(random, 1000, MAX_DELAY_MILLIS);
-        JobHarness harness = startJob(seed, graph -> readPayments(graph, "payments").orderByEventTime(Payment::timeMillis).process("card", new Echo()));
+        JobHarness harness = startJob(seed, graph -> readPayments(graph, "payments")
+                .orderByEventTime(Payment::timeMillis)
+                .process("card", new Echo()));
 
         RandomInput.addWithFailures(harness, "payments", payments, random);
         harness.endInput();
 
-        Stream<Payment> timers = payments.stream().map(payment -> new Payment(-1, payment.card(), payment.timeMillis(), 0)).distinct();
-        assertThat(harness.getOutput(Payment.class).stream().collect(Collectors.groupingBy(Payment::card))).isEqualTo(sortByCard(Stream.concat(payments.stream(), timers)));
+        Stream<Payment> timers = payments.stream()
+                .map(payment -> new Payment(-1, payment.card(), payment.timeMillis(), 0))
+                .distinct();
+        assertThat(harness.getOutput(Payment.class).stream().collect(Collectors.groupingBy(Payment::card)))
+                .isEqualTo(sortByCard(Stream.concat(payments.stream(), timers)));
         assertThat(harness.getRecordCount(RecordOutcome.LATE)).isZero();
     }
 
@@ -84,7 +91,10 @@ class TemporalOperatorTest {
     void passesLateRecordOnAndMakesStoredRecordItsDeadLetter() {
         SideOutput<DeadLetter> tag = new SideOutput<>("failed");
         JobHarness harness = startJob(0, graph -> {
-            DataStream<Payment> output = readPayments(graph, "payments").orderByEventTime(Payment::timeMillis).withDeadLetters(tag).process("card", new Echo());
+            DataStream<Payment> output = readPayments(graph, "payments")
+                    .orderByEventTime(Payment::timeMillis)
+                    .withDeadLetters(tag)
+                    .process("card", new Echo());
             return output.union(output.getSideOutput(tag).map(letter -> (Payment) letter.input()));
         });
         Payment invalid = new Payment(0, "card", 10, Long.MIN_VALUE);
@@ -106,19 +116,34 @@ class TemporalOperatorTest {
         List<Payment> all = RandomInput.generatePayments(random, 1000, MAX_DELAY_MILLIS);
         long minOffset = -40 + seed % 3 * 25 + random.nextInt(5);
         long maxOffset = minOffset + 30;
-        var interval = JoinInterval.create(Payment::timeMillis, Payment::timeMillis, Duration.ofMillis(minOffset), Duration.ofMillis(maxOffset));
-        JobHarness harness = startJob(seed, graph -> readPayments(graph, "input-0").joinWithin("join", readPayments(graph, "input-1"), interval, (first, second) -> Ids.fromPayments(List.of(first, second))));
+        var interval = JoinInterval.create(
+                Payment::timeMillis, Payment::timeMillis, Duration.ofMillis(minOffset), Duration.ofMillis(maxOffset));
+        JobHarness harness = startJob(seed, graph -> readPayments(graph, "input-0")
+                .joinWithin(
+                        "join",
+                        readPayments(graph, "input-1"),
+                        interval,
+                        (first, second) -> Ids.fromPayments(List.of(first, second))));
 
         for (int part = 0; part < 4; part++) {
             int input = part % 2;
-            RandomInput.addWithFailures(harness, "input-" + input, all.subList(part / 2 * 500, part / 2 * 500 + 500).stream().filter(payment -> payment.id() % 2 == input).toList(), random);
+            RandomInput.addWithFailures(
+                    harness,
+                    "input-" + input,
+                    all.subList(part / 2 * 500, part / 2 * 500 + 500).stream()
+                            .filter(payment -> payment.id() % 2 == input)
+                            .toList(),
+                    random);
         }
 
         Set<Ids> expected = new HashSet<>();
         for (Payment first : all) {
             for (Payment second : all) {
                 long offset = second.timeMillis() - first.timeMillis();
-                if (first.id() % 2 < second.id() % 2 && first.card().equals(second.card()) && offset >= minOffset && offset <= maxOffset) {
+                if (first.id() % 2 < second.id() % 2
+                        && first.card().equals(second.card())
+                        && offset >= minOffset
+                        && offset <= maxOffset) {
                     expected.add(Ids.fromPayments(List.of(first, second)));
                 }
             }
@@ -134,14 +159,28 @@ class TemporalOperatorTest {
         List<Payment> payments = RandomInput.generatePayments(random, 1500, MAX_DELAY_MILLIS);
         Predicate<Payment> isSmall = payment -> payment.amount() < 250;
         long excludedRemainder = random.nextInt(4);
-        var model = new PatternModel(List.of(isSmall, isSmall, payment -> payment.amount() % 2 == 0, payment -> payment.amount() > 800), payment -> payment.amount() % 3 <= excludedRemainder, random.nextInt(20, 200));
-        var pattern = SequencePattern.<Payment>builder(Duration.ofMillis(model.maxMillis)).addSteps(2, isSmall).excludeRecords(model.exclusion).addStep(model.conditions.get(2)).addStep(model.conditions.get(3)).build();
-        JobHarness harness = startJob(seed, graph -> readPayments(graph, "payments").matchPattern("card", pattern, Payment::timeMillis).map(Ids::fromPayments));
+        var model = new PatternModel(
+                List.of(isSmall, isSmall, payment -> payment.amount() % 2 == 0, payment -> payment.amount() > 800),
+                payment -> payment.amount() % 3 <= excludedRemainder,
+                random.nextInt(20, 200));
+        var pattern = SequencePattern.<Payment>builder(Duration.ofMillis(model.maxMillis))
+                .addSteps(2, isSmall)
+                .excludeRecords(model.exclusion)
+                .addStep(model.conditions.get(2))
+                .addStep(model.conditions.get(3))
+                .build();
+        JobHarness harness = startJob(seed, graph -> readPayments(graph, "payments")
+                .matchPattern("card", pattern, Payment::timeMillis)
+                .map(Ids::fromPayments));
 
         RandomInput.addWithFailures(harness, "payments", payments, random);
         harness.endInput();
 
-        assertThat(harness.getOutput(Ids.class)).isNotEmpty().containsExactlyInAnyOrderElementsOf(sortByCard(payments.stream()).values().stream().flatMap(history -> model.findMatches(history).stream()).toList());
+        assertThat(harness.getOutput(Ids.class))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(sortByCard(payments.stream()).values().stream()
+                        .flatMap(history -> model.findMatches(history).stream())
+                        .toList());
     }
 
     /** {@code exclusion} applies between the second step and the third. */
@@ -170,7 +209,8 @@ class TemporalOperatorTest {
             for (int earlier = index - 1; earlier >= 0; earlier--) {
                 List<Payment> prefix = searchBackwards(candidates, earlier, step - 1);
                 if (!prefix.isEmpty()) {
-                    return Stream.concat(prefix.stream(), Stream.of(candidates.get(index))).toList();
+                    return Stream.concat(prefix.stream(), Stream.of(candidates.get(index)))
+                            .toList();
                 } else if (step == 2 && exclusion.test(candidates.get(earlier))) {
                     break;
                 }
@@ -188,6 +228,8 @@ class TemporalOperatorTest {
     }
 
     private static JobHarness startJob(long seed, Function<JobGraph, DataStream<?>> definition) {
-        return JobHarness.builder(new GraphJob(graph -> definition.apply(graph).writeTo(Placeholders.createSink()))).setSeed(seed).start();
+        return JobHarness.builder(new GraphJob(graph -> definition.apply(graph).writeTo(Placeholders.createSink())))
+                .setSeed(seed)
+                .start();
     }
 }

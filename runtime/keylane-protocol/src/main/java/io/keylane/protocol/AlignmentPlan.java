@@ -2,8 +2,8 @@ package io.keylane.protocol;
 
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionBoundary;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How one attempt reads a source that has added partitions ahead. Savepoints omit it: the source reports its boundaries again.
@@ -14,7 +14,7 @@ import java.util.List;
 public record AlignmentPlan(List<PartitionBoundary> boundaries, boolean isMerged, MergeProgress mergeProgress) {
     public static final AlignmentPlan NONE = new AlignmentPlan(List.of(), false, MergeProgress.INITIAL);
 
-    /** Returns how many offsets of {@code source} lie between {@code positions} and {@code endOffsets}, which are by partition. */
+    /** Returns how many offsets of {@code source} lie between {@code positions} and {@code endOffsets}, which are by partition. An unreached end counts as one. */
     public static long countRemainingOffsets(String source, List<SourcePosition> positions, List<Long> endOffsets) {
         long[] remainingCounts = endOffsets.stream().mapToLong(Long::longValue).toArray();
         for (SourcePosition position : positions) {
@@ -24,7 +24,11 @@ public record AlignmentPlan(List<PartitionBoundary> boundaries, boolean isMerged
                         position.hasEnded() ? 0 : Math.max(0, endOffsets.get(partition) - position.offset());
             }
         }
-        return Arrays.stream(remainingCounts).sum();
+        return IntStream.range(0, remainingCounts.length)
+                .mapToLong(partition -> endOffsets.get(partition) == PartitionBoundary.END_OF_PARTITION
+                        ? Long.signum(remainingCounts[partition])
+                        : remainingCounts[partition])
+                .sum();
     }
 
     /** Returns how many of the source's {@code partitionCount} partitions the attempt reads. */
@@ -35,6 +39,12 @@ public record AlignmentPlan(List<PartitionBoundary> boundaries, boolean isMerged
     /** A partition that begins beyond the boundary is not read, and does not hold back the watermark. */
     public boolean readsPartition(int partition) {
         return partition < countReadPartitions(Integer.MAX_VALUE);
+    }
+
+    /** Returns whether the attempt reads the history of a hybrid source. */
+    public boolean readsHistory() {
+        return !boundaries.isEmpty()
+                && getOffsetLimit(countReadPartitions(0) - 1) == PartitionBoundary.END_OF_PARTITION;
     }
 
     public long getOffsetLimit(int partition) {

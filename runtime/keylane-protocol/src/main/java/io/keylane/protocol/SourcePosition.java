@@ -55,6 +55,11 @@ public record SourcePosition(
     }
 
     /** Returns whether the partition is bounded and has no record from {@code offset} on. */
+    /** An empty {@code foundIdentity} stands for input that is no longer available. */
+    public boolean matchesIdentity(String foundIdentity) {
+        return identity.equals(foundIdentity) || (foundIdentity.isEmpty() && hasEnded());
+    }
+
     public boolean hasEnded() {
         return watermark == Timer.END_OF_INPUT_MILLIS;
     }

@@ -55,6 +55,10 @@ public enum FileSignature {
                 .orElse(null);
     }
 
+    public String getDescription() {
+        return description;
+    }
+
     public String describeMismatch(Path file) {
         return "%s is %s, but must have one JSON value per line of UTF-8".formatted(file, description);
     }

@@ -9,6 +9,9 @@ import java.util.List;
  * @param offsets one for each partition that the source had before the addition
  */
 public record PartitionBoundary(List<Long> offsets, int newPartitionCount) {
+    /** The offset of a partition that is read to its end before the boundary. */
+    public static final long END_OF_PARTITION = Long.MAX_VALUE;
+
     public int getFormerPartitionCount() {
         return offsets.size();
     }

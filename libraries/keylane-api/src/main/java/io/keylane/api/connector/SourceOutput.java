@@ -31,6 +31,14 @@ public interface SourceOutput<T> {
         return false;
     }
 
+    /**
+     * Returns whether {@code partition} is too far ahead of the job's watermark. A reader that can read its partitions in any order should
+     * omit it from this poll. The task polls again when that changes.
+     */
+    default boolean isPaused(int partition) {
+        return false;
+    }
+
     /** Returns whether a command has skipped the record. A source need not ask, except to avoid decoding it. */
     default boolean isSkipped(int partition, long offset) {
         return false;

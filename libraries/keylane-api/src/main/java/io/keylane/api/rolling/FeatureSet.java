@@ -84,7 +84,8 @@ final class FeatureSet<T> {
             accumulators[index] = aggregates.get(index).createAccumulator();
         }
         ByteReader reader = new ByteReader(new byte[0]);
-for (Span span : spans) { reader.reset(span.array(), span.offset(), span.length());
+        for (Span span : spans) {
+            reader.reset(span.array(), span.offset(), span.length());
             for (RollingAggregate.Accumulator<?> accumulator : accumulators) {
                 accumulator.mergePartial(reader);
             }

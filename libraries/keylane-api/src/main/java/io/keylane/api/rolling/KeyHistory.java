@@ -126,7 +126,8 @@ final class KeyHistory {
     RollingValues computeValues(long endTime, List<List<Span>> windows) {
         Object[][] results = new Object[windows.size()][];
         for (int index = 0; index < results.length; index++) {
-            boolean hasSameRecords = index > 0 && getFirstTime(windows.get(index)) == getFirstTime(windows.get(index - 1));
+            boolean hasSameRecords =
+                    index > 0 && getFirstTime(windows.get(index)) == getFirstTime(windows.get(index - 1));
             results[index] = hasSameRecords ? results[index - 1] : features.computeResults(windows.get(index));
         }
         return new RollingValues(state, endTime, state.computeEarliestStart(endTime) >= expiredTime, results);

@@ -53,9 +53,7 @@ record LongStatisticsAggregate<T>(ToLongFunction<? super T> selector) implements
 
         private void mergeGroup(
                 long otherCount, long otherMax, long otherSum, long otherOverflowCount, double otherSquaredDeviations) {
-            mergeMoments(
-                    otherCount, otherSum + otherOverflowCount * 0x1p64,
-                    otherSquaredDeviations);
+            mergeMoments(otherCount, otherSum + otherOverflowCount * 0x1p64, otherSquaredDeviations);
             max = Math.max(max, otherMax);
             long newSum = sum + otherSum;
             boolean hasOverflowed = ((sum ^ newSum) & (otherSum ^ newSum)) < 0;
@@ -91,7 +89,5 @@ record LongStatisticsAggregate<T>(ToLongFunction<? super T> selector) implements
                     divideByCount((double) sum),
                     divideByCount(getSquaredDeviations()));
         }
-
-        
     }
 }

@@ -1,11 +1,11 @@
 package io.keylane.api.rolling;
 
-import java.util.Collections;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.state.StateFuture;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,8 @@ public final class RollingAccess<T> {
             prefetchWindows(timeMillis, context, callback);
             return;
         }
-        KeyHistory current = getHistory(context); Span pendingPoint = point == null || current.tryAddPoint(point) ? null : point;
+        KeyHistory current = getHistory(context);
+        Span pendingPoint = point == null || current.tryAddPoint(point) ? null : point;
         // Also with a pending point, so that the windows' nodes load in the same round trip.
         List<List<Span>> windows = current.findWindowSpans(timeMillis);
         if (pendingPoint != null || windows == null) {
@@ -87,7 +88,10 @@ public final class RollingAccess<T> {
         if (isSampled && !getHistory(context).loadWindowStarts(timeMillis)) {
             loadNodes(context, next -> prefetchWindows(timeMillis, next, callback));
         } else {
-            callback.run(new KeyHistory(state, null, Long.MIN_VALUE).computeValues(timeMillis, Collections.nCopies(state.windowMillis.length, List.of())), context);
+            callback.run(
+                    new KeyHistory(state, null, Long.MIN_VALUE)
+                            .computeValues(timeMillis, Collections.nCopies(state.windowMillis.length, List.of())),
+                    context);
         }
     }
 

@@ -54,7 +54,8 @@ final class SpanTree {
     }
 
     /** Returns null unless the node has been fetched. */
-    @Nullable StateFuture<List<Span>> requestNode(long nodeId) {
+    @Nullable
+    StateFuture<List<Span>> requestNode(long nodeId) {
         StateFuture<List<Span>> fetched = fetchedNodes.get(nodeId);
         if (fetched == null && !loadedNodes.containsKey(nodeId)) {
             missingIds.add(nodeId);

@@ -1,6 +1,7 @@
 package io.keylane.api.serialization;
 
 import java.util.List;
+
 /**
  * For a state whose values add fixed fields to the contents of another serializer. The state's name identifies those fields, so the
  * format is that of the contents, which can evolve as usual.

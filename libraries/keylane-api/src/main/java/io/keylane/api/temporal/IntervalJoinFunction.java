@@ -1,39 +1,55 @@
 package io.keylane.api.temporal;
 
-import java.util.function.BiFunction;
 import io.keylane.api.function.Callback;
-import java.time.Duration;
-import java.util.List;
-import io.keylane.api.state.MapRange;
-import io.keylane.api.state.MapState;
-import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.TwoInputFunction;
+import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapRange;
+import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
-import io.keylane.api.function.StateReader;
-import java.util.function.ToLongFunction;
-import io.keylane.api.function.TwoInputFunction;
 import io.keylane.api.state.ValueState;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
+
 /** Stores each record for as long as a timely record of the other input can match it. Jobs call {@code KeyedStream.joinWithin}. */
 public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<K, A, B, O> {
     /** Bounds the times of a key's stored records, so that most records without a match need no scan. */
     record Extent(long recordCount, long minTimeMillis, long maxTimeMillis) {}
 
     /** The offsets lead from the time of a record to those of its matches. */
-    private record Input<T>(MapState<TimeKey, T> records, ValueState<Extent> extent, ToLongFunction<T> timeMillis, long minOffsetMillis, long maxOffsetMillis) {}
+    private record Input<T>(
+            MapState<TimeKey, T> records,
+            ValueState<Extent> extent,
+            ToLongFunction<T> timeMillis,
+            long minOffsetMillis,
+            long maxOffsetMillis) {}
 
     private final Input<A> firstInput;
     private final Input<B> secondInput;
     private final Duration lateness;
     private final BiFunction<? super A, ? super B, ? extends O> joiner;
 
-    public IntervalJoinFunction(JoinInterval<A, B> interval, Serializer<A> firstSerializer, Serializer<B> secondSerializer, BiFunction<? super A, ? super B, ? extends O> joiner) {
+    public IntervalJoinFunction(
+            JoinInterval<A, B> interval,
+            Serializer<A> firstSerializer,
+            Serializer<B> secondSerializer,
+            BiFunction<? super A, ? super B, ? extends O> joiner) {
         this.joiner = joiner;
         lateness = interval.allowedLateness();
-        firstInput = declareInput("first", firstSerializer, interval.firstTimeMillis(), interval.minOffset(), interval.maxOffset());
-        secondInput = declareInput("second", secondSerializer, interval.secondTimeMillis(), interval.maxOffset().negated(), interval.minOffset().negated());
+        firstInput = declareInput(
+                "first", firstSerializer, interval.firstTimeMillis(), interval.minOffset(), interval.maxOffset());
+        secondInput = declareInput(
+                "second",
+                secondSerializer,
+                interval.secondTimeMillis(),
+                interval.maxOffset().negated(),
+                interval.minOffset().negated());
     }
 
     @Override
@@ -57,15 +73,29 @@ public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<
         return joinRecord(record, secondInput, firstInput, (B second, A first) -> joiner.apply(first, second), reader);
     }
 
-    private <T> Input<T> declareInput(String name, Serializer<T> serializer, ToLongFunction<T> timeMillis, Duration minOffset, Duration maxOffset) {
+    private <T> Input<T> declareInput(
+            String name,
+            Serializer<T> serializer,
+            ToLongFunction<T> timeMillis,
+            Duration minOffset,
+            Duration maxOffset) {
         Duration ttl = lateness.plusMillis(Math.max(0, maxOffset.toMillis()) + 1);
         return new Input<>(
-                MapState.declare(name + "-records", TimeKey.SERIALIZER, serializer).withTtl(ttl, timeMillis),
-                ValueState.declare(name + "-extent", Serializers.forStrictRecord(Extent.class)).withTtl(ttl, Extent::maxTimeMillis),
-                timeMillis, minOffset.toMillis(), maxOffset.toMillis());
+                MapState.declare(name + "-records", TimeKey.SERIALIZER, serializer)
+                        .withTtl(ttl, timeMillis),
+                ValueState.declare(name + "-extent", Serializers.forStrictRecord(Extent.class))
+                        .withTtl(ttl, Extent::maxTimeMillis),
+                timeMillis,
+                minOffset.toMillis(),
+                maxOffset.toMillis());
     }
 
-    private <T, U> Callback<O> joinRecord(T record, Input<T> own, Input<U> other, BiFunction<? super T, ? super U, ? extends O> pairMapper, StateReader reader) {
+    private <T, U> Callback<O> joinRecord(
+            T record,
+            Input<T> own,
+            Input<U> other,
+            BiFunction<? super T, ? super U, ? extends O> pairMapper,
+            StateReader reader) {
         long timeMillis = own.timeMillis.applyAsLong(record);
         long startMillis = Math.addExact(timeMillis, own.minOffsetMillis);
         long endMillis = Math.addExact(timeMillis, own.maxOffsetMillis + 1);
@@ -77,11 +107,19 @@ public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<
             }
             Extent extent = ownExtent.getOrDefault(new Extent(0, timeMillis, timeMillis));
             context.put(own.records, new TimeKey(timeMillis, extent.recordCount), record);
-            context.put(own.extent, new Extent(extent.recordCount + 1, Math.min(timeMillis, extent.minTimeMillis), Math.max(timeMillis, extent.maxTimeMillis)));
+            context.put(
+                    own.extent,
+                    new Extent(
+                            extent.recordCount + 1,
+                            Math.min(timeMillis, extent.minTimeMillis),
+                            Math.max(timeMillis, extent.maxTimeMillis)));
             Extent candidates = otherExtent.get();
             if (candidates != null && candidates.minTimeMillis < endMillis && candidates.maxTimeMillis >= startMillis) {
-                var matches = context.readRange(other.records, MapRange.between(new TimeKey(startMillis, 0), new TimeKey(endMillis, 0)));
-                context.continueWith(next -> matches.get().forEach(match -> next.emit(pairMapper.apply(ObjectCopier.copyIfMutable(record), match.getValue()))));
+                var matches = context.readRange(
+                        other.records, MapRange.between(new TimeKey(startMillis, 0), new TimeKey(endMillis, 0)));
+                context.continueWith(next -> matches.get()
+                        .forEach(match ->
+                                next.emit(pairMapper.apply(ObjectCopier.copyIfMutable(record), match.getValue()))));
             }
         };
     }

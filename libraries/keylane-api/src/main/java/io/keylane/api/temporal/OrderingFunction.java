@@ -1,20 +1,21 @@
 package io.keylane.api.temporal;
 
 import io.keylane.api.function.Callback;
-import java.time.Duration;
 import io.keylane.api.function.KeyedFunction;
-import java.util.List;
-import io.keylane.api.state.MapState;
 import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
-import io.keylane.api.function.StateReader;
-import java.util.stream.Stream;
-import io.keylane.api.function.Timer;
-import java.util.function.ToLongFunction;
 import io.keylane.api.state.ValueState;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
 /**
  * Passes each key's records to another function in the order of their times. Jobs call {@code KeyedStream.orderByEventTime}.
  *
@@ -27,21 +28,28 @@ public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
 
     record Sequence(long nextNumber, long maxTimeMillis) {}
 
-    private static final ValueState<Sequence> SEQUENCE = ValueState.declare("ordering-sequence", Serializers.forStrictRecord(Sequence.class)).withTtl(TTL, Sequence::maxTimeMillis);
+    private static final ValueState<Sequence> SEQUENCE = ValueState.declare(
+                    "ordering-sequence", Serializers.forStrictRecord(Sequence.class))
+            .withTtl(TTL, Sequence::maxTimeMillis);
 
     private final KeyedFunction<K, T, O> function;
     private final ToLongFunction<? super T> eventTimeMillis;
     private final MapState<TimeKey, T> records;
 
-    public OrderingFunction(KeyedFunction<K, T, O> function, ToLongFunction<? super T> eventTimeMillis, Serializer<T> recordSerializer) {
+    public OrderingFunction(
+            KeyedFunction<K, T, O> function,
+            ToLongFunction<? super T> eventTimeMillis,
+            Serializer<T> recordSerializer) {
         this.function = function;
         this.eventTimeMillis = eventTimeMillis;
-        records = MapState.declare("ordering-records", TimeKey.SERIALIZER, recordSerializer).withTtl(TTL, eventTimeMillis);
+        records = MapState.declare("ordering-records", TimeKey.SERIALIZER, recordSerializer)
+                .withTtl(TTL, eventTimeMillis);
     }
 
     @Override
     public List<State<?>> getStates() {
-        return Stream.concat(function.getStates().stream(), Stream.<State<?>>of(records, SEQUENCE)).toList();
+        return Stream.concat(function.getStates().stream(), Stream.<State<?>>of(records, SEQUENCE))
+                .toList();
     }
 
     @Override
@@ -68,7 +76,8 @@ public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
         if (!timer.tag().startsWith(TAG_PREFIX)) {
             return function.processTimer(key, timer, reader);
         }
-        TimeKey timeKey = new TimeKey(timer.timeMillis() + 1, Long.parseLong(timer.tag().substring(TAG_PREFIX.length() + 1)));
+        TimeKey timeKey =
+                new TimeKey(timer.timeMillis() + 1, Long.parseLong(timer.tag().substring(TAG_PREFIX.length() + 1)));
         StateFuture<T> stored = reader.read(records, timeKey);
         return context -> {
             T record = stored.get();
@@ -79,7 +88,8 @@ public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
             } else if (context.isEndOfInput()) {
                 context.remove(records, timeKey);
             }
-            context.setDeadLetterInput(records.getValueSerializer().isImmutable() ? record : stored.getOrDefault(record));
+            context.setDeadLetterInput(
+                    records.getValueSerializer().isImmutable() ? record : stored.getOrDefault(record));
             context.continueWith(function.processRecord(key, record, context));
         };
     }

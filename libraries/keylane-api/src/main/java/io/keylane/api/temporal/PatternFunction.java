@@ -1,22 +1,23 @@
 package io.keylane.api.temporal;
 
-import java.util.ArrayList;
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
-import java.util.List;
-import java.util.NavigableMap;
 import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.WrapperSerializer;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
-import io.keylane.api.function.StateReader;
-import java.util.stream.Stream;
-import java.util.function.ToLongFunction;
-import java.util.TreeMap;
 import io.keylane.api.state.ValueState;
-import io.keylane.api.serialization.WrapperSerializer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
 /**
  * Matches a pattern in records that are ordered by time. Jobs call {@code KeyedStream.matchPattern}. Of the partial matches of one length,
  * the latest can continue whenever another can, so it is the only one stored.
@@ -28,11 +29,14 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
     /** The shortest first. That one also starts last. */
     private final ValueState<List<List<T>>> partialMatches;
 
-    public PatternFunction(SequencePattern<T> pattern, ToLongFunction<? super T> eventTimeMillis, Serializer<T> recordSerializer) {
+    public PatternFunction(
+            SequencePattern<T> pattern, ToLongFunction<? super T> eventTimeMillis, Serializer<T> recordSerializer) {
         this.pattern = pattern;
         this.eventTimeMillis = eventTimeMillis;
         partialMatches = ValueState.declare("partial-matches", new MatchSerializer<>(recordSerializer))
-                .withTtl(pattern.maxDuration.plusMillis(1), matches -> eventTimeMillis.applyAsLong(matches.get(0).get(0)));
+                .withTtl(
+                        pattern.maxDuration.plusMillis(1),
+                        matches -> eventTimeMillis.applyAsLong(matches.get(0).get(0)));
     }
 
     @Override
@@ -46,7 +50,9 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
         StateFuture<List<List<T>>> stored = reader.read(partialMatches);
         return context -> {
             List<List<T>> oldMatches = stored.getOrDefault(List.of());
-            if (timeMillis <= context.getWatermark() || oldMatches.stream().anyMatch(match -> eventTimeMillis.applyAsLong(match.get(match.size() - 1)) > timeMillis)) {
+            if (timeMillis <= context.getWatermark()
+                    || oldMatches.stream()
+                            .anyMatch(match -> eventTimeMillis.applyAsLong(match.get(match.size() - 1)) > timeMillis)) {
                 context.countRecord(RecordOutcome.DROPPED);
                 return;
             }
@@ -71,7 +77,8 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
         }
         for (List<T> match : oldMatches) {
             // An earlier version of the job may have had more steps.
-            if (match.size() >= pattern.steps.size() || timeMillis - eventTimeMillis.applyAsLong(match.get(0)) > pattern.maxDuration.toMillis()) {
+            if (match.size() >= pattern.steps.size()
+                    || timeMillis - eventTimeMillis.applyAsLong(match.get(0)) > pattern.maxDuration.toMillis()) {
                 continue;
             }
             SequencePattern.Step<T> step = pattern.steps.get(match.size());
@@ -79,7 +86,9 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
                 matches.putIfAbsent(match.size(), match);
             }
             if (step.condition().test(record)) {
-                matches.put(match.size() + 1, Stream.concat(match.stream(), Stream.of(record)).toList());
+                matches.put(
+                        match.size() + 1,
+                        Stream.concat(match.stream(), Stream.of(record)).toList());
             }
         }
         return matches;

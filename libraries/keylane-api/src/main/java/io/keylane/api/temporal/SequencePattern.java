@@ -1,11 +1,12 @@
 package io.keylane.api.temporal;
 
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A sequence of conditions on one key's records. A match ends at the first record that completes it, and has the latest possible
  * records before that. The next match starts after it. Instances are immutable.
@@ -67,7 +68,9 @@ public final class SequencePattern<T> {
 
         public Builder<T> addSteps(int count, Predicate<? super T> condition) {
             if (count < 1 || count > MAX_STEP_COUNT - steps.size()) {
-                throw new IllegalArgumentException("count=%d must be at least 1, and a pattern may have at most %d steps".formatted(count, MAX_STEP_COUNT));
+                throw new IllegalArgumentException(
+                        "count=%d must be at least 1, and a pattern may have at most %d steps"
+                                .formatted(count, MAX_STEP_COUNT));
             }
             for (int index = 0; index < count; index++) {
                 steps.add(new Step<>(condition, Objects.requireNonNullElse(exclusion, record -> false)));

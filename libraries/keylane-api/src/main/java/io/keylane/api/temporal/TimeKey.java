@@ -3,6 +3,7 @@ package io.keylane.api.temporal;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
+
 /** The map key of a stored record. Its bytes sort by time, and then by arrival. */
 record TimeKey(long timeMillis, long sequenceNumber) {
     static final Serializer<TimeKey> SERIALIZER = new Serializer<>() {

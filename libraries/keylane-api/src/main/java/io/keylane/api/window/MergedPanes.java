@@ -2,9 +2,10 @@ package io.keylane.api.window;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import org.jspecify.annotations.Nullable;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.WrapperSerializer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The summary of a key's last fired window, in two parts.
  *
@@ -12,7 +13,11 @@ import io.keylane.api.serialization.WrapperSerializer;
  * @param frontTimes from the oldest pane to the end of the stored suffixes
  * @param back the panes after {@code frontTimes}
  */
-record MergedPanes<S>(long windowEndMillis, Window frontTimes, S front, @Nullable S back) {
+record MergedPanes<S>(
+        long windowEndMillis,
+        Window frontTimes,
+        S front,
+        @Nullable S back) {
     record PanesSerializer<S>(Serializer<S> contentSerializer) implements WrapperSerializer<MergedPanes<S>, S> {
         @Override
         public void write(MergedPanes<S> merged, ByteWriter writer) {
@@ -29,7 +34,11 @@ record MergedPanes<S>(long windowEndMillis, Window frontTimes, S front, @Nullabl
         public MergedPanes<S> read(ByteReader reader) {
             long endMillis = reader.readSignedVarLong();
             Window frontTimes = new Window(endMillis - reader.readVarLong(), endMillis - reader.readVarLong());
-            return new MergedPanes<>(endMillis, frontTimes, readContent(reader), reader.getRemainingBytes() > 0 ? readContent(reader) : null);
+            return new MergedPanes<>(
+                    endMillis,
+                    frontTimes,
+                    readContent(reader),
+                    reader.getRemainingBytes() > 0 ? readContent(reader) : null);
         }
 
         @Override

@@ -1,23 +1,24 @@
 package io.keylane.api.window;
 
-import java.util.ArrayList;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.keylane.api.function.RecordOutcome;
-import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
-import io.keylane.api.function.StateReader;
-import java.util.function.Supplier;
-import io.keylane.api.function.Timer;
 import io.keylane.api.state.ValueState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Adds each record to one <i>pane</i>, the time between two window boundaries, and merges the panes as a queue of two stacks does. An
  * entering pane joins the back. The front is a stored suffix of the older panes; when the last has left, a scan builds new ones.
@@ -39,11 +40,16 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
     private final MapState<Long, S> suffixes;
     private final ValueState<MergedPanes<S>> mergedPanes;
 
-    PaneWindowOperator(Windows.Sliding windows, WindowOptions<T> options, WindowContents<T, S, C> contents, WindowFunction<K, C, O> function) {
+    PaneWindowOperator(
+            Windows.Sliding windows,
+            WindowOptions<T> options,
+            WindowContents<T, S, C> contents,
+            WindowFunction<K, C, O> function) {
         super(windows, options, contents, function);
         panes = MapState.declare("panes", summaries.getKeySerializer(), contents.getSummarySerializer());
         suffixes = MapState.declare("pane-suffixes", summaries.getKeySerializer(), contents.getSummarySerializer());
-        mergedPanes = ValueState.declare("merged-panes", new MergedPanes.PanesSerializer<>(contents.getSummarySerializer()));
+        mergedPanes =
+                ValueState.declare("merged-panes", new MergedPanes.PanesSerializer<>(contents.getSummarySerializer()));
     }
 
     @Override
@@ -58,28 +64,34 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
         Window first = windows.getFirstWindow(timeMillis);
         Window last = windows.getLastWindow(timeMillis);
         StateFuture<S> stored = reader.read(panes, paneStart);
-        return initial -> runWithKeyWatermark(listFiringWindows(first, last, initial.getWatermark()), initial, (context, watermark) -> {
-            long closedTime = Math.max(getCleanupWatermark(watermark), context.getRestoredCleanupWatermark());
-            if (last.getMaxTimeMillis() <= closedTime) {
-                options.rejectRecord(record, context);
-                return;
-            } else if (first.getMaxTimeMillis() <= closedTime) {
-                context.countRecord(RecordOutcome.LATE);
-            }
-            S oldSummary = stored.get();
-            context.put(panes, paneStart, contents.addRecord(oldSummary, paneStart, record, context));
-            if (oldSummary == null) {
-                context.setTimer(getCleanupTime(last), CLEANUP_TAG_PREFIX + paneStart);
-            }
-            long firedTime = Math.max(watermark, closedTime);
-            if (firedTime < last.getMaxTimeMillis()) {
-                context.setTimer(windows.getFirstWindow(Math.max(timeMillis, firedTime + 1)).getMaxTimeMillis());
-            }
-            if (first.getMaxTimeMillis() <= firedTime) {
-                context.remove(mergedPanes);
-                fireAgain(key, Math.max(timeMillis, closedTime + 1), Math.min(watermark, last.getMaxTimeMillis()), context);
-            }
-        });
+        return initial -> runWithKeyWatermark(
+                listFiringWindows(first, last, initial.getWatermark()), initial, (context, watermark) -> {
+                    long closedTime = Math.max(getCleanupWatermark(watermark), context.getRestoredCleanupWatermark());
+                    if (last.getMaxTimeMillis() <= closedTime) {
+                        options.rejectRecord(record, context);
+                        return;
+                    } else if (first.getMaxTimeMillis() <= closedTime) {
+                        context.countRecord(RecordOutcome.LATE);
+                    }
+                    S oldSummary = stored.get();
+                    context.put(panes, paneStart, contents.addRecord(oldSummary, paneStart, record, context));
+                    if (oldSummary == null) {
+                        context.setTimer(getCleanupTime(last), CLEANUP_TAG_PREFIX + paneStart);
+                    }
+                    long firedTime = Math.max(watermark, closedTime);
+                    if (firedTime < last.getMaxTimeMillis()) {
+                        context.setTimer(windows.getFirstWindow(Math.max(timeMillis, firedTime + 1))
+                                .getMaxTimeMillis());
+                    }
+                    if (first.getMaxTimeMillis() <= firedTime) {
+                        context.remove(mergedPanes);
+                        fireAgain(
+                                key,
+                                Math.max(timeMillis, closedTime + 1),
+                                Math.min(watermark, last.getMaxTimeMillis()),
+                                context);
+                    }
+                });
     }
 
     @Override
@@ -103,7 +115,9 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
     }
 
     private long getPaneStart(long timeMillis) {
-        return Math.max(windows.getLastWindow(timeMillis).startMillis(), windows.getFirstWindow(timeMillis).endMillis() - windows.slideMillis());
+        return Math.max(
+                windows.getLastWindow(timeMillis).startMillis(),
+                windows.getFirstWindow(timeMillis).endMillis() - windows.slideMillis());
     }
 
     /** Returns those of the windows from {@code first} to {@code last} that fire or close next. */
@@ -112,14 +126,17 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
             return List.of();
         }
         return LongStream.of(watermark, getCleanupWatermark(watermark))
-                .mapToObj(time -> windows.getFirstWindow(Math.max(first.getMaxTimeMillis() - 1, Math.min(time, last.getMaxTimeMillis() - 1)) + 1))
+                .mapToObj(time -> windows.getFirstWindow(
+                        Math.max(first.getMaxTimeMillis() - 1, Math.min(time, last.getMaxTimeMillis() - 1)) + 1))
                 .toList();
     }
 
     /** Fires the windows whose latest time is from {@code minTime} to {@code maxTime}. */
     private void fireAgain(K key, long minTime, long maxTime, KeyContext<O> context) {
         List<Supplier<OpenWindow<S>>> dueWindows = new ArrayList<>();
-        for (long time = windows.getFirstWindow(minTime).getMaxTimeMillis(); time <= maxTime; time += windows.slideMillis()) {
+        for (long time = windows.getFirstWindow(minTime).getMaxTimeMillis();
+                time <= maxTime;
+                time += windows.slideMillis()) {
             Window window = windows.getFirstWindow(time);
             StateFuture<S> formerSummary = context.read(summaries, window.startMillis());
             var entries = context.readRange(panes, selectPanes(window));
@@ -132,7 +149,8 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
             });
         }
         if (!dueWindows.isEmpty()) {
-            context.continueWith(next -> fireWindows(key, dueWindows.stream().map(Supplier::get).toList(), next));
+            context.continueWith(next ->
+                    fireWindows(key, dueWindows.stream().map(Supplier::get).toList(), next));
         }
     }
 
@@ -174,7 +192,9 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
         public void run(KeyContext<O> context) {
             MergedPanes<S> merged = stored.get();
             // A later end is from before a command lowered the watermark.
-            if (merged == null || merged.windowEndMillis() >= window.endMillis() || merged.frontTimes().endMillis() <= window.startMillis()) {
+            if (merged == null
+                    || merged.windowEndMillis() >= window.endMillis()
+                    || merged.frontTimes().endMillis() <= window.startMillis()) {
                 buildSuffixes(context);
             } else if (merged.frontTimes().startMillis() < window.startMillis()) {
                 shortenFront(merged, context);
@@ -185,7 +205,10 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
 
         private void shortenFront(MergedPanes<S> merged, KeyContext<O> context) {
             long frontEnd = merged.frontTimes().endMillis();
-            var page = context.readPage(suffixes, selectPanes(new Window(window.startMillis(), frontEnd)).withDescendingOrder(), 1);
+            var page = context.readPage(
+                    suffixes,
+                    selectPanes(new Window(window.startMillis(), frontEnd)).withDescendingOrder(),
+                    1);
             context.continueWith(next -> {
                 Map.Entry<Long, S> suffix = page.get().elements().get(0);
                 addEnteringPanes(new Window(suffix.getKey(), frontEnd), suffix.getValue(), merged, next);
@@ -219,7 +242,9 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
                 if (suffix == null) {
                     next.remove(mergedPanes);
                 } else {
-                    Window frontTimes = new Window(entries.get(entries.size() - 1).getKey(), entries.get(0).getKey() + 1);
+                    Window frontTimes = new Window(
+                            entries.get(entries.size() - 1).getKey(),
+                            entries.get(0).getKey() + 1);
                     next.put(mergedPanes, new MergedPanes<>(window.endMillis(), frontTimes, suffix, null));
                 }
                 fireWindow(suffix, next);
@@ -239,7 +264,11 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
                 recordTimerTime(timer, context);
                 Serializer<S> serializer = contents.getSummarySerializer();
                 byte[] bytes = serializer.isImmutable() ? null : serializer.toBytes(summary);
-                fireOnTimer(key, new OpenWindow<>(window, summary), () -> bytes == null ? summary : serializer.fromBytes(bytes), context);
+                fireOnTimer(
+                        key,
+                        new OpenWindow<>(window, summary),
+                        () -> bytes == null ? summary : serializer.fromBytes(bytes),
+                        context);
             }
         }
     }

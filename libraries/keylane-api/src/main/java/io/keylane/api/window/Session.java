@@ -1,10 +1,9 @@
 package io.keylane.api.window;
 
-import io.keylane.api.serialization.WrapperSerializer;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
-import java.util.List;
+import io.keylane.api.serialization.WrapperSerializer;
 
 /**
  * A stored session.

@@ -89,7 +89,8 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     }
 
     @Override
-    Callback<O> findWindow(long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback) {
+    Callback<O> findWindow(
+            long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback) {
         StateFuture<Session<S>> tagged = startMillis == null ? null : reader.read(earlierSessions, startMillis);
         StateFuture<Session<S>> stored = reader.read(latestSession);
         return context -> {
@@ -102,7 +103,8 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                         () -> context.remove(latestSession));
                 return;
             }
-            CollectionFuture<List<Session<S>>> earlier = tagged == null ? readEarlierSessions(maxTimeMillis, 1, context) : () -> listSession(tagged.get());
+            CollectionFuture<List<Session<S>>> earlier =
+                    tagged == null ? readEarlierSessions(maxTimeMillis, 1, context) : () -> listSession(tagged.get());
             context.continueWith(next -> {
                 for (Session<S> session : earlier.get()) {
                     callback.run(

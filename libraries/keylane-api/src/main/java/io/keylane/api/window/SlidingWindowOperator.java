@@ -73,7 +73,8 @@ sealed class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S
     }
 
     @Override
-    Callback<O> findWindow(long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback) {
+    Callback<O> findWindow(
+            long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback) {
         Window window = windows.createWindow(maxTimeMillis + 1 - windows.sizeMillis());
         StateFuture<S> stored = reader.read(summaries, window.startMillis());
         return context -> {

@@ -1,6 +1,5 @@
 package io.keylane.api.window;
 
-import org.jspecify.annotations.Nullable;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fires and cleans up windows. A firing timer has no tag. The tag of a cleanup timer is its window's latest time, so
@@ -45,7 +45,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
 
     static final char START_SEPARATOR = '@';
 
- final WindowOptions<T> options;
+    final WindowOptions<T> options;
     final WindowContents<T, S, C> contents;
     private final WindowFunction<K, C, O> function;
 
@@ -64,10 +64,10 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     }
 
     String formatFiringTag(Window window) {
- return "";
- }
+        return "";
+    }
 
- /** A window can fire until it has closed. */
+    /** A window can fire until it has closed. */
     @Override
     public final long getOutputDelayMillis() {
         return options.getClosingTime(getFiringDelayMillis());
@@ -80,7 +80,8 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
      * Runs {@code callback} with the last window that starts at or before {@code maxTimeMillis}, if there is one. A session may
      * have grown or ended since its timer was set.
      */
-    abstract Callback<O> findWindow(long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback);
+    abstract Callback<O> findWindow(
+            long maxTimeMillis, @Nullable Long startMillis, StateReader reader, TimerCallback<S, O> callback);
 
     @Override
     public final List<State<?>> getStates() {

@@ -1,6 +1,5 @@
 package io.keylane.api.window;
 
-import io.keylane.api.state.MergeableFunction;
 import io.keylane.api.DataStream;
 import io.keylane.api.KeyedStream;
 import io.keylane.api.function.Output;
@@ -9,6 +8,7 @@ import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregateFunction;
 import io.keylane.api.state.Fold;
+import io.keylane.api.state.MergeableFunction;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -84,7 +84,9 @@ public final class WindowedStream<K, T> {
             Serializer<A> accumulatorSerializer,
             WindowFunction<K, R, O> windowFunction) {
         var contents = new FoldedContents<>(Fold.fromAggregate(function), accumulatorSerializer);
-        if (function instanceof MergeableFunction && windows instanceof Windows.Sliding sliding && sliding.sizeMillis() / sliding.slideMillis() > MIN_PANE_COUNT) {
+        if (function instanceof MergeableFunction
+                && windows instanceof Windows.Sliding sliding
+                && sliding.sizeMillis() / sliding.slideMillis() > MIN_PANE_COUNT) {
             return input.process(name, new PaneWindowOperator<>(sliding, options, contents, windowFunction));
         }
         return addOperator(name, contents, windowFunction);
@@ -100,8 +102,11 @@ public final class WindowedStream<K, T> {
 
     private <S, C, O> DataStream<O> addOperator(
             String name, WindowContents<T, S, C> contents, WindowFunction<K, C, O> function) {
-        if (windows instanceof Windows.Sliding sliding && sliding.sizeMillis() / sliding.slideMillis() > MAX_WINDOWS_PER_RECORD) {
-            throw new IllegalArgumentException("size=%d ms must be at most %d times slide=%d ms, unless the aggregate is a MergeableFunction".formatted(sliding.sizeMillis(), MAX_WINDOWS_PER_RECORD, sliding.slideMillis()));
+        if (windows instanceof Windows.Sliding sliding
+                && sliding.sizeMillis() / sliding.slideMillis() > MAX_WINDOWS_PER_RECORD) {
+            throw new IllegalArgumentException(
+                    "size=%d ms must be at most %d times slide=%d ms, unless the aggregate is a MergeableFunction"
+                            .formatted(sliding.sizeMillis(), MAX_WINDOWS_PER_RECORD, sliding.slideMillis()));
         }
         return input.process(
                 name,

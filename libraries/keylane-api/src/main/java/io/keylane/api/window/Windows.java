@@ -23,12 +23,11 @@ public sealed interface Windows {
 
     /** Windows that start at {@code offsetMillis} plus each multiple of {@code slideMillis}. */
     record Sliding(long sizeMillis, long slideMillis, long offsetMillis) implements Windows {
-        
 
         public Sliding {
             requirePositive("size", sizeMillis);
             requirePositive("slide", slideMillis);
-            
+
             offsetMillis = Math.floorMod(offsetMillis, slideMillis);
         }
 
@@ -55,7 +54,8 @@ public sealed interface Windows {
 
         /** Returns the last window that starts at or before {@code timeMillis}. */
         Window getLastWindow(long timeMillis) {
-            return createWindow(Math.subtractExact(timeMillis, Math.floorMod(Math.subtractExact(timeMillis, offsetMillis), slideMillis)));
+            return createWindow(Math.subtractExact(
+                    timeMillis, Math.floorMod(Math.subtractExact(timeMillis, offsetMillis), slideMillis)));
         }
 
         Window createWindow(long startMillis) {

@@ -23,7 +23,15 @@ public final class AlignmentDiagnosis {
     private static String describeSource(JobRecord job, String source) {
         AlignmentPlan alignment = job.attempt().getAlignment(source);
         List<SourcePosition> positions = job.recoveryPoint().positions();
-        if (!alignment.isMerged()) {
+        if (alignment.readsHistory()) {
+            return "source '%s' has %d partitions of history left before its live input"
+                    .formatted(
+                            source,
+                            AlignmentPlan.countRemainingOffsets(
+                                    source,
+                                    positions,
+                                    alignment.boundaries().get(0).offsets()));
+        } else if (!alignment.isMerged()) {
             PartitionBoundary boundary = alignment.boundaries().get(0);
             return String.format(
                     Locale.ROOT,

@@ -32,7 +32,7 @@ public final class AttemptPlanner {
             for (SourcePosition found : worker.startPositions()) {
                 SourcePosition position =
                         stored.getOrDefault(found.source(), Map.of()).get(found.partition());
-                if (position != null && !position.identity().equals(found.identity())) {
+                if (position != null && !position.matchesIdentity(found.identity())) {
                     String message = ("The input of source='%s' was replaced: partition=%d has identity='%s', but the"
                                     + " checkpointed offset=%d belongs to identity='%s'")
                             .formatted(

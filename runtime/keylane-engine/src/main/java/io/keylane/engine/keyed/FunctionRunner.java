@@ -133,8 +133,8 @@ final class FunctionRunner {
     }
 
     private void emitDeadLetter(Invocation invocation, WriteSet writeSet, Exception exception) {
- Object input = writeSet.deadLetterInput;
- writeSet.clear();
+        Object input = writeSet.deadLetterInput;
+        writeSet.clear();
         invocation.truncateOutcomes(0);
         invocation.callback = null;
         discardDeferredWork(invocation);

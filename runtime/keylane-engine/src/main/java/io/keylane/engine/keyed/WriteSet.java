@@ -60,7 +60,8 @@ final class WriteSet {
     private List<KeyRange> removedRanges = List.of();
 
     /** Replaces the invocation's input in its dead letter. */
-    @Nullable Object deadLetterInput;
+    @Nullable
+    Object deadLetterInput;
 
     /** The result of {@link #getStateBytes} after overwritten entries were last removed. */
     private int deduplicatedBytes;
@@ -230,7 +231,7 @@ final class WriteSet {
     }
 
     void clear() {
- deadLetterInput = null;
+        deadLetterInput = null;
         if (entryChunks.size() > 1) {
             entryChunks.subList(0, entryChunks.size() - 1).clear();
             fullChunkBytes = 0;

@@ -14,6 +14,7 @@ import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.timer.TaskClock;
+import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
@@ -44,6 +45,8 @@ public final class SourceDriver {
 
     /** The task's partitions that begin beyond the next boundary of their source. */
     private final List<SourcePosition> unreadPositions = new ArrayList<>();
+
+    private final WatermarkAlignment watermarkAlignment = new WatermarkAlignment();
 
     private Epoch epoch;
 
@@ -92,6 +95,12 @@ public final class SourceDriver {
                 rejectionHandler,
                 new EventTimePreview(graph, source.index(), this::isFutureDated),
                 () -> countRecord(RecordOutcome.SKIPPED));
+        AlignmentPlan plan = assignment.getAlignment(operation.name());
+        Duration maxDrift = graph.getMaxWatermarkDrift();
+        // A partition that waits at a boundary holds back the watermark until the others have reached theirs.
+        if (maxDrift != null && input.feedsKeyedOperator && (plan.boundaries().isEmpty() || plan.readsHistory())) {
+            input.pauseCondition = partition -> watermarkAlignment.pausesPartition(partition, maxDrift);
+        }
         for (AssignedPartition assigned : assignment.partitions()) {
             SourcePosition position = assigned.position();
             if (position.source().equals(operation.name())) {
@@ -117,6 +126,7 @@ public final class SourceDriver {
     }
 
     public void openReaders(Runnable wakeUp) {
+        watermarkAlignment.onResume = wakeUp;
         for (SourceInput input : inputs) {
             List<PartitionOffset> offsets = input.partitions.values().stream()
                     .filter(state -> !state.start.hasEnded())
@@ -147,7 +157,7 @@ public final class SourceDriver {
             nextInputIndex = (nextInputIndex + 1) % inputs.size();
 
             currentInput = input;
-            if (input.flowIndex != flowIndex) {
+            if (input.flowIndex != flowIndex || input.isWhollyPaused()) {
                 continue;
             }
             int polledCount =
@@ -179,7 +189,7 @@ public final class SourceDriver {
 
     /** Returns the minimum over the task's partitions, in the {@link WatermarkEncoding}. */
     public long getWatermark() {
-        long watermark = Exchange.NO_WATERMARK_INPUT;
+        long watermark = unreadPositions.isEmpty() ? Exchange.NO_WATERMARK_INPUT : WatermarkEncoding.WITHOUT_EVENT_TIME;
         for (SourceInput input : inputs) {
             for (SourcePartition state : input.partitions.values()) {
                 if (input.determinesWatermark) {
@@ -190,6 +200,10 @@ public final class SourceDriver {
             }
         }
         return watermark;
+    }
+
+    public void setJobWatermark(long watermark) {
+        watermarkAlignment.setJobWatermark(watermark);
     }
 
     /** See {@link IdleLimit}. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One source of a task: its partitions, and the output of its reader. Thread ownership: the task's loop, except for {@code reader}. */
@@ -30,6 +31,7 @@ final class SourceInput implements SourceOutput<Object> {
 
     volatile @Nullable SourceReader<Object> reader;
 
+    Predicate<SourcePartition> pauseCondition = partition -> false;
     final PollBudget pollBudget = new PollBudget();
 
     private final Output<Object> output;
@@ -103,6 +105,23 @@ final class SourceInput implements SourceOutput<Object> {
             }
         }
         advanceOffset(partition, offset + 1);
+    }
+
+    @Override
+    public boolean isPaused(int partition) {
+        return pauseCondition.test(selectPartition(partition));
+    }
+
+    /** A reader of files must finish one before it starts the next, so it pauses only if all are ahead. */
+    boolean isWhollyPaused() {
+        boolean isPaused = false;
+        for (SourcePartition state : partitions.values()) {
+            if (!state.hasEnded && !pauseCondition.test(state)) {
+                return false;
+            }
+            isPaused |= !state.hasEnded;
+        }
+        return isPaused;
     }
 
     @Override

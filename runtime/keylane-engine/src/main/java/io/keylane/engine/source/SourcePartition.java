@@ -99,7 +99,7 @@ final class SourcePartition {
         return Math.max(getPermittedWatermark(), idleLimit.getLimit());
     }
 
-    private long getPermittedWatermark() {
+    long getPermittedWatermark() {
         return isWatermarkHeld ? watermark : Math.max(watermark, previewWatermark);
     }
 

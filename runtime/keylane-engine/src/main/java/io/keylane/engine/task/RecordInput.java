@@ -62,6 +62,7 @@ final class RecordInput {
                 outboxTarget,
                 parts.clock,
                 state.counter);
+        state.watermarks.addInputListener(sources::setJobWatermark);
         var admission =
                 new SourceAdmission(environment.largeRecords().getTokenRing(), sources, () -> loop.execute(onProgress));
         polling = new SourcePolling(

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +31,7 @@ public final class OperatorWatermarks {
     /** Unlike {@code expiryLimit}, it does not start at the highest watermark of any partition. */
     private long inputWatermark = Long.MIN_VALUE;
 
+    private LongConsumer inputListener = watermark -> {};
     private ReclaimProgress reclaimProgress;
     private boolean hasStagedEpoch;
     private long candidateNanos;
@@ -92,6 +94,12 @@ public final class OperatorWatermarks {
         }
         expiryLimit = Math.max(expiryLimit, watermark);
         inputWatermark = Math.max(inputWatermark, watermark);
+        inputListener.accept(inputWatermark);
+    }
+
+    /** {@code listener} receives the watermark of the job's sources. */
+    public void addInputListener(LongConsumer listener) {
+        inputListener = inputListener.andThen(listener);
     }
 
     /**

@@ -44,7 +44,9 @@ final class SourceAlignment {
                         "The state has an offset for %s, which the job's input lacks; its sources are %s"
                                 .formatted(name, sources));
             }
-            String identity = current == null ? position.identity() : current.identity();
+            String identity = current == null || position.matchesIdentity(current.identity())
+                    ? position.identity()
+                    : current.identity();
             if (!position.identity().isEmpty() && !position.identity().equals(identity)) {
                 throw new StartupException(
                         "The offset of %s belongs to identity='%s', but the job's input has identity='%s'. To restore a savepoint on a mirror of its input, pass --translate-offsets or --source-offsets"

@@ -7,11 +7,8 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
-import io.keylane.json.JsonFormat;
-import io.keylane.json.JsonLinesParser;
 import io.keylane.json.LineBlock;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Splits files, one after another in the order of their names, into bounded batches of lines. Several threads parse those, and the task
  * receives them in order. Before that, the task previews the start of each later file, which would otherwise hold back the watermark.
  */
-final class JsonLinesReader<T> implements SourceReader<T> {
+final class FileSequenceReader<T> implements SourceReader<T> {
     private static final int MAX_BATCH_RECORD_COUNT = 1024;
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
@@ -57,11 +54,11 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         }
     }
 
-    private final JsonFormat<T> format;
+    private final FileFormat<T> format;
     private final Runnable wakeUp;
     private final Thread splitterThread;
     private final ExecutorService parsers =
-            Executors.newFixedThreadPool(PARSER_COUNT, action -> new Thread(action, "json-lines-parser"));
+            Executors.newFixedThreadPool(PARSER_COUNT, action -> new Thread(action, "file-parser"));
     private final BlockingQueue<Batch<T>> batches = new ArrayBlockingQueue<>(MAX_QUEUED_BATCH_COUNT);
 
     /** The partitions of which the task needs no further preview. */
@@ -73,15 +70,15 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     /** In the first of {@code batches}. Only the task's thread uses it. */
     private int nextIndex;
 
-    private JsonLinesReader(Path root, JsonFormat<T> format, List<PartitionOffset> partitions, Runnable wakeUp) {
+    private FileSequenceReader(Path root, FileFormat<T> format, List<PartitionOffset> partitions, Runnable wakeUp) {
         this.format = format;
         this.wakeUp = wakeUp;
-        this.splitterThread = new Thread(() -> splitFiles(root, partitions), "json-lines-splitter");
+        this.splitterThread = new Thread(() -> splitFiles(root, partitions), "file-splitter");
     }
 
-    static <T> JsonLinesReader<T> startReader(
-            Path root, JsonFormat<T> format, List<PartitionOffset> partitions, Runnable wakeUp) {
-        var reader = new JsonLinesReader<>(root, format, partitions, wakeUp);
+    static <T> FileSequenceReader<T> startReader(
+            Path root, FileFormat<T> format, List<PartitionOffset> partitions, Runnable wakeUp) {
+        var reader = new FileSequenceReader<>(root, format, partitions, wakeUp);
         reader.splitterThread.setDaemon(true);
         if (!partitions.isEmpty()) {
             reader.splitterThread.start();
@@ -172,7 +169,8 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         try {
             record = lines.getValue(nextIndex);
         } catch (MalformedBytesException | CodecException | UnattributedException exception) {
-            String message = "%s, line %d: %s".formatted(batch.file, lineNumber, exception.getMessage());
+            String message =
+                    "%s, %s %d: %s".formatted(batch.file, format.getRecordName(), lineNumber, exception.getMessage());
             // Unlike a ConnectorException, a CodecException restarts the job, since an outage may have caused it.
             RuntimeException failure = exception instanceof CodecException
                     ? new CodecException(message, exception)
@@ -229,8 +227,7 @@ final class JsonLinesReader<T> implements SourceReader<T> {
             throws InterruptedException {
         Path file = snapshot.getFiles().findFile(start);
         try (FileChannel channel = InputFiles.openChannel(file);
-                InputStream input = InputFiles.openContent(file, channel, format)) {
-            JsonLinesParser<T> parser = format.parseLines(input);
+                FileFormat.BlockReader<T> parser = format.openFile(file, channel)) {
             boolean hasLines;
             do {
                 waitUntilQueuedBytesAtMost(MAX_QUEUED_BYTES);
@@ -249,15 +246,16 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         try (FileChannel channel = InputFiles.openChannel(file)) {
             FileTime modificationTime = Files.getLastModifiedTime(file);
             files.requireIdentity(start, channel);
-            try (InputStream input = InputFiles.openContent(file, channel, format)) {
-                queueLines(format.parseLines(input), file, start, modificationTime);
+            try (FileFormat.BlockReader<T> parser = format.openFile(file, channel)) {
+                queueLines(parser, file, start, modificationTime);
             }
         } catch (IOException exception) {
             throw InputFiles.createReadError(file, exception);
         }
     }
 
-    private void queueLines(JsonLinesParser<T> parser, Path file, PartitionOffset start, FileTime modificationTime)
+    private void queueLines(
+            FileFormat.BlockReader<T> parser, Path file, PartitionOffset start, FileTime modificationTime)
             throws IOException, InterruptedException {
         while (true) {
             waitUntilQueuedBytesAtMost(MAX_QUEUED_BYTES);

@@ -1,0 +1,175 @@
+package io.keylane.api.connector;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a bounded history, and then a live source from stated offsets. The partitions of the history come first, and the live ones
+ * follow a {@link PartitionBoundary}. So a completed checkpoint covers all history before any live record is read.
+ */
+public final class HybridSource<T> implements Source<T> {
+    /** Tells a reader, which must not block to discover the history, where the live partitions start. */
+    private static final String LIVE_IDENTITY_FORMAT = "%s after %d partitions of history";
+
+    private static final Pattern LIVE_IDENTITY = Pattern.compile("(?s)(.*) after (\\d+) partitions of history");
+
+    private final Source<T> history;
+    private final Source<T> live;
+    private final List<Long> liveStartOffsets;
+    private ReaderAlignment alignment = ReaderAlignment.UNORDERED;
+    private volatile @Nullable List<PartitionOffset> historyPartitions;
+
+    private HybridSource(Source<T> history, Source<T> live, List<Long> liveStartOffsets) {
+        if (liveStartOffsets.isEmpty() || liveStartOffsets.stream().anyMatch(offset -> offset < 0)) {
+            throw new IllegalArgumentException(
+                    "liveStartOffsets=%s must have one offset of at least 0 per partition".formatted(liveStartOffsets));
+        }
+        this.history = history;
+        this.live = live;
+        this.liveStartOffsets = List.copyOf(liveStartOffsets);
+    }
+
+    /** {@code liveStartOffsets} has, for each partition of {@code live}, the offset of its first record that {@code history} lacks. */
+    public static <T> HybridSource<T> create(Source<T> history, Source<T> live, List<Long> liveStartOffsets) {
+        return new HybridSource<>(history, live, liveStartOffsets);
+    }
+
+    /** Returns a history for a job that has read its {@code partitionCount} files, so that workers no longer need them. */
+    public static <T> Source<T> createFinishedHistory(int partitionCount) {
+        return new Source<>() {
+            @Override
+            public List<PartitionOffset> discoverPartitions() {
+                return IntStream.range(0, partitionCount)
+                        .mapToObj(partition -> new PartitionOffset(partition, "", PartitionOffset.UNKNOWN_OFFSET))
+                        .toList();
+            }
+
+            @Override
+            public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+                throw new ConnectorException(
+                        "The job has not finished a history with partitionCount=" + partitionCount);
+            }
+        };
+    }
+
+    @Override
+    public List<PartitionOffset> discoverPartitions() {
+        List<PartitionOffset> partitions = new ArrayList<>(getHistoryPartitions());
+        int historyCount = partitions.size();
+        for (PartitionOffset found : live.listPartitions()) {
+            // A new job must not guess where its history ends in a partition.
+            long offset = found.partition() < liveStartOffsets.size()
+                    ? liveStartOffsets.get(found.partition())
+                    : PartitionOffset.UNKNOWN_OFFSET;
+            partitions.add(new PartitionOffset(
+                    historyCount + found.partition(),
+                    String.format(Locale.ROOT, LIVE_IDENTITY_FORMAT, found.identity(), historyCount),
+                    offset));
+        }
+        if (partitions.size() < historyCount + liveStartOffsets.size()) {
+            throw new ConnectorException("liveStartOffsets has %d offsets, but the live source has %d partitions"
+                    .formatted(liveStartOffsets.size(), partitions.size() - historyCount));
+        }
+        return partitions;
+    }
+
+    @Override
+    public boolean isSequential() {
+        return live.isSequential();
+    }
+
+    @Override
+    public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
+        int historyCount = getHistoryPartitions().size();
+        List<PartitionBoundary> boundaries = new ArrayList<>();
+        List<Long> historyEnds = Collections.nCopies(historyCount, PartitionBoundary.END_OF_PARTITION);
+        int firstLiveCount = liveStartOffsets.size();
+        for (PartitionBoundary boundary :
+                live.discoverBoundaries(live.listPartitions().get(0).identity(), partitionCount - historyCount)) {
+            if (followsHistory(boundary)) {
+                firstLiveCount = Math.min(firstLiveCount, boundary.getFormerPartitionCount());
+                boundaries.add(new PartitionBoundary(
+                        Stream.concat(historyEnds.stream(), boundary.offsets().stream())
+                                .toList(),
+                        historyCount + boundary.newPartitionCount()));
+            }
+        }
+        boundaries.add(0, new PartitionBoundary(historyEnds, historyCount + firstLiveCount));
+        return boundaries;
+    }
+
+    private boolean followsHistory(PartitionBoundary boundary) {
+        return boundary.newPartitionCount() > liveStartOffsets.size()
+                || IntStream.range(0, boundary.getFormerPartitionCount())
+                        .anyMatch(partition -> boundary.offsets().get(partition) > liveStartOffsets.get(partition));
+    }
+
+    /** One task reads the partitions before the first boundary if keys may have moved between them. */
+    @Override
+    public KeyMovement discoverKeyMovement() {
+        return history.isSequential() ? KeyMovement.POSSIBLY_MOVED : KeyMovement.ON_ADDITION;
+    }
+
+    @Override
+    public void setAlignment(ReaderAlignment newAlignment) {
+        alignment = newAlignment;
+    }
+
+    @Override
+    public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+        List<PartitionOffset> liveOffsets = selectLiveOffsets(partitions);
+        if (liveOffsets.size() < partitions.size()) {
+            // Only a warm-up has both kinds.
+            return history.openReader(partitions.subList(0, partitions.size() - liveOffsets.size()), wakeUp);
+        }
+        int historyCount = partitions.isEmpty()
+                ? 0
+                : partitions.get(0).partition() - liveOffsets.get(0).partition();
+        live.setAlignment(new RenumberedAlignment(alignment, historyCount));
+        return new RenumberedReader<>(live.openReader(liveOffsets, wakeUp), historyCount);
+    }
+
+    @Override
+    public String describeOutage() {
+        return live.describeOutage();
+    }
+
+    @Override
+    public void commitOffsets(String jobName, List<PartitionOffset> offsets) {
+        List<PartitionOffset> liveOffsets = selectLiveOffsets(offsets);
+        if (!liveOffsets.isEmpty()) {
+            live.commitOffsets(jobName, liveOffsets);
+        }
+    }
+
+    private List<PartitionOffset> getHistoryPartitions() {
+        List<PartitionOffset> partitions = historyPartitions;
+        if (partitions == null) {
+            partitions = history.discoverPartitions();
+            historyPartitions = partitions;
+        }
+        return partitions;
+    }
+
+    private static List<PartitionOffset> selectLiveOffsets(List<PartitionOffset> offsets) {
+        List<PartitionOffset> liveOffsets = new ArrayList<>();
+        for (PartitionOffset start : offsets) {
+            Matcher identity = LIVE_IDENTITY.matcher(start.identity());
+            if (identity.matches()) {
+                liveOffsets.add(new PartitionOffset(
+                        start.partition() - Integer.parseInt(identity.group(2)),
+                        identity.group(1),
+                        start.offset(),
+                        start.generation()));
+            }
+        }
+        return liveOffsets;
+    }
+}
