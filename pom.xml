@@ -37,6 +37,7 @@
     <module>tests/keylane-simulation</module>
     <module>examples/fraud</module>
     <module>examples/merchants</module>
+    <module>examples/features</module>
     <module>examples/tutorial</module>
     <module>examples/nexmark</module>
     <module>benchmarks/checker</module>

@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-example-features</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-sketches</artifactId>
     </dependency>
     <dependency>

@@ -74,7 +74,7 @@ class ChainedOrderIT extends FraudClusterFixture {
                 "all payments are committed", () -> Keylane.getCommittedCount(getTarget()) == payments.size());
         assertThat(getStatus().path("attempt").asInt()).isGreaterThan(1);
         stopCluster();
-        checkScores(readScores(address));
+        checkScores(readScores(address, JsonFormat.forClass(MerchantScore.class)));
     }
 
     private void waitForCommit() {
@@ -129,11 +129,10 @@ class ChainedOrderIT extends FraudClusterFixture {
         return (int) (payment.paymentId() % PARTITION_COUNT);
     }
 
-    private static List<MerchantScore> readScores(String address) {
-        JsonFormat<MerchantScore> format = JsonFormat.forClass(MerchantScore.class);
+    static <T> List<T> readScores(String address, JsonFormat<T> format) {
         Map<String, Object> config = Map.of(
                 "bootstrap.servers", address, "isolation.level", "read_committed", "auto.offset.reset", "earliest");
-        List<MerchantScore> scores = new ArrayList<>();
+        List<T> scores = new ArrayList<>();
         try (var consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             List<TopicPartition> partitions = List.of(new TopicPartition("scores", 0), new TopicPartition("scores", 1));
             consumer.assign(partitions);

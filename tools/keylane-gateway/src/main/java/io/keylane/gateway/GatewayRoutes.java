@@ -37,7 +37,8 @@ final class GatewayRoutes {
     private final LookupClient client;
     private final ReaderTokens tokens;
     private final @Nullable String monitorToken;
-    private final LookupPlanner planner;
+    private final StateFormats formats;
+ private final LookupPlanner planner;
     private final ResultRenderer renderer;
     private final GatewayMeters meters;
     private final Set<Class<?>> loggedFailureTypes = ConcurrentHashMap.newKeySet();
@@ -47,7 +48,7 @@ final class GatewayRoutes {
         this.client = client;
         this.tokens = tokens;
         this.monitorToken = monitorToken;
-        StateFormats formats = new StateFormats(graph);
+        this.formats = new StateFormats(graph);
         this.planner = new LookupPlanner(formats);
         this.renderer = new ResultRenderer(formats);
         this.meters = new GatewayMeters(client);
@@ -131,13 +132,10 @@ final class GatewayRoutes {
     private CompletableFuture<GatewayResponse> lookUpKeys(byte[] body, Permissions permissions, Executor executor) {
         long startNanos = System.nanoTime();
         Lookup lookup = planner.planLookup(LookupBody.parseBody(body), permissions, client.getLatestView());
-        return client.readKeys(lookup)
-                .thenApplyAsync(
+        return new RollingLookups(client, formats, executor).readKeys(lookup).thenApply(
                         states -> {
                             byte[] json = renderer.renderResults(lookup, states);
                             meters.recordLookup(states.size(), System.nanoTime() - startNanos);
-                            return new GatewayResponse(200, GatewayResponse.JSON_TYPE, json);
-                        },
-                        executor);
+                            return new GatewayResponse(200, GatewayResponse.JSON_TYPE, json); });
     }
 }

@@ -66,13 +66,14 @@ final class LookupPlanner {
     }
 
     /** A limited reader learns nothing about the states that it may not read, not even whether they exist. */
-    private static List<Integer> selectStates(LookupBody body, Permissions permissions, StateCatalog catalog) {
+    private List<Integer> selectStates(LookupBody body, Permissions permissions, StateCatalog catalog) {
         Map<String, Integer> permittedIds = new LinkedHashMap<>();
         for (int stateId = 0; stateId < catalog.schemas().size(); stateId++) {
             StateSchema schema = catalog.schemas().get(stateId);
             if (schema.operator().equals(body.operator)
                     && schema.kind() != StateSchema.Kind.TIMERS
                     && !schema.isRemoved()
+ && !formats.isRollingNodeState(schema)
                     && permissions.permitsState(schema.operator(), schema.state())) {
                 permittedIds.put(schema.state(), stateId);
             }

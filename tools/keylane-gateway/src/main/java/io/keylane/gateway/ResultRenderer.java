@@ -1,7 +1,11 @@
 package io.keylane.gateway;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import io.keylane.api.rolling.RollingValues;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.StateSchema;
 import io.keylane.stateclient.lookup.KeyState;
@@ -16,13 +20,15 @@ import java.util.List;
 final class ResultRenderer {
     private static final JsonFactory JSON = new JsonFactory();
 
-    private final StateFormats formats;
+    private static final ObjectWriter FEATURE_WRITER = new ObjectMapper().findAndRegisterModules().writer().without(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
+
+ private final StateFormats formats;
 
     ResultRenderer(StateFormats formats) {
         this.formats = formats;
     }
 
-    byte[] renderResults(Lookup lookup, List<KeyState> states) {
+    byte[] renderResults(Lookup lookup, List<RollingLookups.KeyResult> states) {
         ByteWriter output = new ByteWriter(256 * (1 + states.size()));
         try (JsonGenerator generator = JSON.createGenerator(output.asOutputStream())) {
             generator.writeStartObject();
@@ -40,7 +46,8 @@ final class ResultRenderer {
         return output.toByteArray();
     }
 
-    private void writeResult(JsonGenerator generator, byte[] key, KeyState state) throws IOException {
+    private void writeResult(JsonGenerator generator, byte[] key, RollingLookups.KeyResult result) throws IOException {
+ KeyState state = result.state();
         int[] valueIds = state.selection().valueStateIds();
         int[] collectionIds = state.selection().collectionStateIds();
         generator.writeStartObject();
@@ -52,7 +59,15 @@ final class ResultRenderer {
         for (int index = 0; index < valueIds.length; index++) {
             StateFormat format = formats.getFormat(state.view(), valueIds[index]);
             byte[] value = state.findValue(index);
-            if (value != null) {
+            RollingValues rolling = result.rollingValues().get(index);
+            if (rolling != null) {
+                generator.writeObjectFieldStart(format.schema().state());
+                generator.writeNumberField("time", rolling.getTimeMillis());
+                generator.writeBooleanField("is_complete", rolling.isComplete());
+                generator.writeFieldName("windows");
+                FEATURE_WRITER.writeValue(generator, rolling.toMap());
+                generator.writeEndObject();
+            } else if (value != null) {
                 format.value().writeField(generator, format.schema().state(), value);
             }
         }

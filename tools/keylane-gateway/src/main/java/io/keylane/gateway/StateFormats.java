@@ -1,5 +1,12 @@
 package io.keylane.gateway;
 
+import java.util.HashSet;
+import java.util.List;
+import io.keylane.api.graph.Operation;
+import io.keylane.api.rolling.RollingState;
+import java.util.Set;
+import io.keylane.api.state.State;
+import io.keylane.protocol.StateSchema;
 import io.keylane.api.JobGraph;
 import io.keylane.gateway.RequestException.Code;
 import io.keylane.node.StartupException;
@@ -19,10 +26,24 @@ final class StateFormats {
     private record CacheKey(LayoutVersion version, int stateId) {}
 
     private final JobGraph graph;
+ private final Set<List<String>> rollingNodeStates = new HashSet<>();
     private final Map<CacheKey, Supplier<StateFormat>> cache = new ConcurrentHashMap<>();
 
     StateFormats(JobGraph graph) {
         this.graph = graph;
+        for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
+            for (State<?> state : process.states()) {
+                RollingState<?> owner = RollingState.findOwner(state);
+                if (owner != null) {
+                    rollingNodeStates.add(List.of(process.name(), owner.getNodeStateName()));
+                }
+            }
+        }
+    }
+
+    /** Such a state is part of another, and has no name in lookups. */
+    boolean isRollingNodeState(StateSchema schema) {
+        return rollingNodeStates.contains(List.of(schema.operator(), schema.state()));
     }
 
     /** Throws {@link RequestException} if the job has removed the state, or stores what these classes would omit or misread. */

@@ -1,5 +1,6 @@
 package io.keylane.api.connector;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -147,6 +148,16 @@ public final class HybridSource<T> implements Source<T> {
         if (!liveOffsets.isEmpty()) {
             live.commitOffsets(jobName, liveOffsets);
         }
+    }
+
+    @Override
+    public Optional<String> computeFingerprint(PartitionOffset offset) {
+        return selectLiveOffsets(List.of(offset)).stream().findFirst().flatMap(live::computeFingerprint);
+    }
+
+    @Override
+    public long findOffset(int partition, String fingerprint) {
+        return live.findOffset(partition - getHistoryPartitions().size(), fingerprint);
     }
 
     private List<PartitionOffset> getHistoryPartitions() {

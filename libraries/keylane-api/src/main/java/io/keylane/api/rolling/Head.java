@@ -18,7 +18,10 @@ final class Head {
     /** By window index. Empty without a tree. */
     final List<WindowCursor> cursors = new ArrayList<>();
 
-    long getLatestTime() {
+    /** Changes with each record that is inserted inside the tree, so that equal heads have equal trees. */
+ long insertionCount;
+
+ long getLatestTime() {
         return recentPoints.isEmpty()
                 ? Long.MIN_VALUE
                 : Span.getLast(recentPoints).maxTime();

@@ -10,21 +10,18 @@ public final class RollingQuery {
     private final long expiryWatermark;
     private final long timeMillis;
 
-    /** Without {@code requestedTimeMillis}, the windows end just after the watermark, or at the key's latest record if that is later. */
+    /** The windows end just after the watermark, or at the key's latest record if that is later. */
     public RollingQuery(
             RollingState<?> state,
             byte @Nullable [] headBytes,
-            long expiryWatermark,
-            @Nullable Long requestedTimeMillis) {
+            long expiryWatermark) {
         this.state = state;
         this.expiryWatermark = expiryWatermark;
         history = new KeyHistory(
                 state,
                 headBytes == null ? null : state.head.getValueSerializer().fromBytes(headBytes),
                 expiryWatermark);
-        timeMillis = requestedTimeMillis != null
-                ? requestedTimeMillis
-                : Math.max(expiryWatermark + 1, history.head.getLatestTime());
+        timeMillis =  Math.max(expiryWatermark + 1, history.head.getLatestTime());
     }
 
     /** Returns null if it needs the nodes of {@link #takeMissingKeys}. */
