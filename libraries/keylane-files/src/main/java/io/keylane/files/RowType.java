@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.json.JsonFormat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +24,8 @@ public final class RowType {
 
     private final List<Property> properties;
 
-    RowType(Class<?> rowClass, ObjectMapper mapper) {
+    public RowType(Class<?> rowClass) {
+        ObjectMapper mapper = JsonFormat.createMapperBuilder().build();
         properties =
                 mapper.getDeserializationConfig().introspect(mapper.constructType(rowClass)).findProperties().stream()
                         .map(property -> new Property(

@@ -2,7 +2,6 @@ package io.keylane.files;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.json.JsonFormat;
@@ -21,9 +20,9 @@ public final class TableSource {
 
     /** Each property of {@code rowClass} must have a column. Other columns are ignored. */
     public static <T> JsonLinesSource<T> create(Path path, TableFormat format, Class<T> rowClass) {
-        ObjectMapper mapper = JsonFormat.createMapperBuilder().build();
+
         return new JsonLinesSource<>(
-                path, new RowFormat<>(format, new RowType(rowClass, mapper), JsonFormat.forClass(rowClass)), true);
+                path, new RowFormat<>(format, new RowType(rowClass), JsonFormat.forClass(rowClass)), true);
     }
 
     private record RowFormat<T>(TableFormat tableFormat, RowType type, JsonFormat<T> format) implements FileFormat<T> {

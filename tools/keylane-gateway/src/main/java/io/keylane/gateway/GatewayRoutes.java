@@ -38,7 +38,7 @@ final class GatewayRoutes {
     private final ReaderTokens tokens;
     private final @Nullable String monitorToken;
     private final StateFormats formats;
- private final LookupPlanner planner;
+    private final LookupPlanner planner;
     private final ResultRenderer renderer;
     private final GatewayMeters meters;
     private final Set<Class<?>> loggedFailureTypes = ConcurrentHashMap.newKeySet();
@@ -132,10 +132,10 @@ final class GatewayRoutes {
     private CompletableFuture<GatewayResponse> lookUpKeys(byte[] body, Permissions permissions, Executor executor) {
         long startNanos = System.nanoTime();
         Lookup lookup = planner.planLookup(LookupBody.parseBody(body), permissions, client.getLatestView());
-        return new RollingLookups(client, formats, executor).readKeys(lookup).thenApply(
-                        states -> {
-                            byte[] json = renderer.renderResults(lookup, states);
-                            meters.recordLookup(states.size(), System.nanoTime() - startNanos);
-                            return new GatewayResponse(200, GatewayResponse.JSON_TYPE, json); });
+        return new RollingLookups(client, formats, executor).readKeys(lookup).thenApply(states -> {
+            byte[] json = renderer.renderResults(lookup, states);
+            meters.recordLookup(states.size(), System.nanoTime() - startNanos);
+            return new GatewayResponse(200, GatewayResponse.JSON_TYPE, json);
+        });
     }
 }

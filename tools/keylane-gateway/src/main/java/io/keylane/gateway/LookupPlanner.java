@@ -73,7 +73,7 @@ final class LookupPlanner {
             if (schema.operator().equals(body.operator)
                     && schema.kind() != StateSchema.Kind.TIMERS
                     && !schema.isRemoved()
- && !formats.isRollingNodeState(schema)
+                    && !formats.isRollingNodeState(schema)
                     && permissions.permitsState(schema.operator(), schema.state())) {
                 permittedIds.put(schema.state(), stateId);
             }

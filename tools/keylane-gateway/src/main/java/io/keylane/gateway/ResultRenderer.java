@@ -1,11 +1,11 @@
 package io.keylane.gateway;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import io.keylane.api.rolling.RollingValues;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import io.keylane.api.rolling.RollingValues;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.StateSchema;
 import io.keylane.stateclient.lookup.KeyState;
@@ -20,9 +20,12 @@ import java.util.List;
 final class ResultRenderer {
     private static final JsonFactory JSON = new JsonFactory();
 
-    private static final ObjectWriter FEATURE_WRITER = new ObjectMapper().findAndRegisterModules().writer().without(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
+    private static final ObjectWriter FEATURE_WRITER = new ObjectMapper()
+            .findAndRegisterModules()
+            .writer()
+            .without(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
 
- private final StateFormats formats;
+    private final StateFormats formats;
 
     ResultRenderer(StateFormats formats) {
         this.formats = formats;
@@ -47,7 +50,7 @@ final class ResultRenderer {
     }
 
     private void writeResult(JsonGenerator generator, byte[] key, RollingLookups.KeyResult result) throws IOException {
- KeyState state = result.state();
+        KeyState state = result.state();
         int[] valueIds = state.selection().valueStateIds();
         int[] collectionIds = state.selection().collectionStateIds();
         generator.writeStartObject();

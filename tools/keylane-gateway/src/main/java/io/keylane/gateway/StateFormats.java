@@ -1,20 +1,20 @@
 package io.keylane.gateway;
 
-import java.util.HashSet;
-import java.util.List;
+import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.rolling.RollingState;
-import java.util.Set;
 import io.keylane.api.state.State;
-import io.keylane.protocol.StateSchema;
-import io.keylane.api.JobGraph;
 import io.keylane.gateway.RequestException.Code;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
 import io.keylane.stateclient.lookup.JobView;
 import io.keylane.transfer.state.StateFormat;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -26,7 +26,7 @@ final class StateFormats {
     private record CacheKey(LayoutVersion version, int stateId) {}
 
     private final JobGraph graph;
- private final Set<List<String>> rollingNodeStates = new HashSet<>();
+    private final Set<List<String>> rollingNodeStates = new HashSet<>();
     private final Map<CacheKey, Supplier<StateFormat>> cache = new ConcurrentHashMap<>();
 
     StateFormats(JobGraph graph) {

@@ -1,10 +1,10 @@
 package io.keylane.api.connector;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HybridSource<T> implements Source<T> {
     /** Tells a reader, which must not block to discover the history, where the live partitions start. */
-    private static final String LIVE_IDENTITY_FORMAT = "%s after %d partitions of history";
-
     private static final Pattern LIVE_IDENTITY = Pattern.compile("(?s)(.*) after (\\d+) partitions of history");
 
     private final Source<T> history;
@@ -71,7 +69,7 @@ public final class HybridSource<T> implements Source<T> {
                     : PartitionOffset.UNKNOWN_OFFSET;
             partitions.add(new PartitionOffset(
                     historyCount + found.partition(),
-                    String.format(Locale.ROOT, LIVE_IDENTITY_FORMAT, found.identity(), historyCount),
+                    String.format(Locale.ROOT, "%s after %d partitions of history", found.identity(), historyCount),
                     offset));
         }
         if (partitions.size() < historyCount + liveStartOffsets.size()) {

@@ -19,9 +19,9 @@ final class Head {
     final List<WindowCursor> cursors = new ArrayList<>();
 
     /** Changes with each record that is inserted inside the tree, so that equal heads have equal trees. */
- long insertionCount;
+    long insertionCount;
 
- long getLatestTime() {
+    long getLatestTime() {
         return recentPoints.isEmpty()
                 ? Long.MIN_VALUE
                 : Span.getLast(recentPoints).maxTime();

@@ -14,7 +14,7 @@ record HeadSerializer(RollingState<?> owner) implements Serializer<Head> {
         }
         writeNumbers(head.nodeCounts, writer);
         writer.writeVarLong(head.rootId);
- writer.writeVarLong(head.insertionCount);
+        writer.writeVarLong(head.insertionCount);
         writer.writeVarLong(head.getLatestTime() - head.treeMaxTime);
         for (int index = 0; index < Math.min(owner.windowMillis.length, head.cursors.size()); index++) {
             WindowCursor cursor = head.cursors.get(index);
@@ -32,7 +32,7 @@ record HeadSerializer(RollingState<?> owner) implements Serializer<Head> {
         if (reader.getRemainingBytes() > 0) {
             head.nodeCounts = readNumbers(reader);
             head.rootId = reader.readVarLong();
- head.insertionCount = reader.readVarLong();
+            head.insertionCount = reader.readVarLong();
             head.treeMaxTime = head.getLatestTime() - reader.readVarLong();
         }
         while (reader.getRemainingBytes() > 0) {

@@ -71,7 +71,7 @@ final class KeyHistory {
         }
         if (isInTree) {
             getTree().addSpan(point);
- head.insertionCount++;
+            head.insertionCount++;
             head.cursors.forEach(cursor -> cursor.invalidateTime(timeMillis));
         } else {
             features.insertPoint(head.recentPoints, point);

@@ -11,17 +11,14 @@ public final class RollingQuery {
     private final long timeMillis;
 
     /** The windows end just after the watermark, or at the key's latest record if that is later. */
-    public RollingQuery(
-            RollingState<?> state,
-            byte @Nullable [] headBytes,
-            long expiryWatermark) {
+    public RollingQuery(RollingState<?> state, byte @Nullable [] headBytes, long expiryWatermark) {
         this.state = state;
         this.expiryWatermark = expiryWatermark;
         history = new KeyHistory(
                 state,
                 headBytes == null ? null : state.head.getValueSerializer().fromBytes(headBytes),
                 expiryWatermark);
-        timeMillis =  Math.max(expiryWatermark + 1, history.head.getLatestTime());
+        timeMillis = Math.max(expiryWatermark + 1, history.head.getLatestTime());
     }
 
     /** Returns null if it needs the nodes of {@link #takeMissingKeys}. */
