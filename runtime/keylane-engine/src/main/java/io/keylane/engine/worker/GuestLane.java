@@ -89,7 +89,7 @@ final class GuestLane {
             context = new WorkerContext(
                     environment,
                     job,
-                    job.graphs().get(0).getDestination(),
+                    job.graphs().get(0).getDestinations(),
                     IntStream.range(0, hostContext.taskLoops().size())
                             .mapToObj(index -> new TimedLoop(environment.createLoop("task-guest-" + index)))
                             .toList(),
