@@ -19,6 +19,11 @@ public record TtlHistory(List<Change> changes) {
                 .toList());
     }
 
+    /** A change is above the current watermark only after a command has lowered a wrong one. */
+    TtlHistory lowerWatermarks(long maxWatermark) {
+        return maxWatermark == Long.MIN_VALUE ? this : new TtlHistory(changes.stream().map(change -> new Change(Math.min(change.watermark(), maxWatermark), change.addedMillis())).toList());
+    }
+
     /** Returns by how much the current TTL exceeds the first one. It is not negative. */
     public long getAddedMillis() {
         long addedMillis = 0;
@@ -35,12 +40,10 @@ public record TtlHistory(List<Change> changes) {
 
     /** Returns the watermark with which the expiry times of cells are compared. */
     public long toCellWatermark(long watermark) {
+ long cellWatermark = watermark;
         for (int index = changes.size() - 1; index >= 0; index--) {
             Change change = changes.get(index);
-            watermark = Math.max(
-                    Math.min(watermark, change.watermark()), subtractSaturating(watermark, change.addedMillis()));
-        }
-        return watermark;
+            cellWatermark = Math.max(Math.min(cellWatermark, Math.min(watermark, change.watermark())), subtractSaturating(cellWatermark, change.addedMillis())); } return cellWatermark;
     }
 
     /** Converts the expiry time of a cell, or a result of {@link #toCellWatermark}, to the current TTL. */

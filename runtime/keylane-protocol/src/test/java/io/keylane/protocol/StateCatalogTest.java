@@ -104,6 +104,19 @@ class StateCatalogTest {
                 .isEqualTo(5500);
     }
 
+    @Test
+    void appliesLongerTtlFromLoweredWatermark() {
+        List<StateSchema> longer = declareState("card", "profile", FULL, 1000);
+        StateCatalog wrong = catalog.withSchemas(longer, operator -> 900_000);
+
+        StateCatalog lowered = wrong.withSchemas(longer, operator -> 5000);
+
+        assertThat(lowered.computeCellWatermark(6000)).isEqualTo(5100);
+        for (StateCatalog rolledBack : List.of(lowered.withSchemas(catalog.schemas(), operator -> 6000), wrong.withSchemas(catalog.schemas(), operator -> 900_000))) {
+            assertThat(rolledBack.schemas().get(1).resolveTtlHistory().toCellWatermark(6000)).isEqualTo(6000);
+        }
+    }
+
     /** Expected to fail: the equality of two functions is undecidable, so a schema describes only the duration. */
     @Test
     void refusesChangedTimeFunctionOfTtl() {

@@ -35,7 +35,6 @@ class ArchitectureTest {
         "json, json api",
         "files, files json api",
         "sketches, sketches api",
-        "parquet, parquet files json api",
         "examples, examples kafka sketches files json api",
         "admin, admin coordinator node protocol api",
         "transfer, transfer admin coordinator storage store engine stateclient node protocol api",
