@@ -41,6 +41,9 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     private final ArrayDeque<RecordCursor> idleCursors = new ArrayDeque<>();
     private long polledBytes;
 
+ /** A paused partition keeps its response while others are read. */
+ private int openResponseCount;
+
     KafkaReader(Fetcher.Topic topic, List<PartitionOffset> partitions, ReaderAlignment alignment, Runnable wakeUp) {
         queue = new FetchQueue(partitions, alignment, wakeUp);
         for (PartitionOffset start : partitions) {
@@ -62,7 +65,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
                         && polledBytes < MAX_POLL_BYTES
                         && unproductiveCount < readOrder.size(); ) {
             PartitionReader reader = readOrder.getFirst();
-            if (reader.response == null && queue.isEmpty()) {
+            if (openResponseCount == 0 && queue.isEmpty()) {
                 break;
             }
             Response response = output.isPaused(reader.partitionQueue.partition) ? null : reader.openResponse();
@@ -142,7 +145,8 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             }
             if (records != null) {
                 response = new Response(records, idleCursors.isEmpty() ? new RecordCursor() : idleCursors.pop());
-                response.cursor.openRecords(records);
+                openResponseCount++;
+ response.cursor.openRecords(records);
             }
             return response;
         }
@@ -175,7 +179,8 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         private void closeResponse(SourceOutput<?> output, long nextOffset, int leaderEpoch) {
             generation = leaderEpoch + 1;
             output.advanceOffset(partitionQueue.partition, nextOffset);
-            response = null;
+ response = null;
+ openResponseCount--;
         }
     }
 }
