@@ -41,8 +41,8 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     private final ArrayDeque<RecordCursor> idleCursors = new ArrayDeque<>();
     private long polledBytes;
 
- /** A paused partition keeps its response while others are read. */
- private int openResponseCount;
+    /** A paused partition keeps its response while others are read. */
+    private int openResponseCount;
 
     KafkaReader(Fetcher.Topic topic, List<PartitionOffset> partitions, ReaderAlignment alignment, Runnable wakeUp) {
         queue = new FetchQueue(partitions, alignment, wakeUp);
@@ -146,7 +146,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             if (records != null) {
                 response = new Response(records, idleCursors.isEmpty() ? new RecordCursor() : idleCursors.pop());
                 openResponseCount++;
- response.cursor.openRecords(records);
+                response.cursor.openRecords(records);
             }
             return response;
         }
@@ -179,8 +179,8 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         private void closeResponse(SourceOutput<?> output, long nextOffset, int leaderEpoch) {
             generation = leaderEpoch + 1;
             output.advanceOffset(partitionQueue.partition, nextOffset);
- response = null;
- openResponseCount--;
+            response = null;
+            openResponseCount--;
         }
     }
 }

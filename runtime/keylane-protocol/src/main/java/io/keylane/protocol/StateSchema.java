@@ -156,7 +156,16 @@ public record StateSchema(
                 ? stored.resolveTtlHistory().addChange(watermark, ttlMillis - stored.ttlMillis)
                 : stored.ttlChanges;
         return new StateSchema(
-                operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, history == null ? null : history.lowerWatermarks(watermark));
+                operator,
+                state,
+                kind,
+                keyFormat,
+                mapKeyFormat,
+                valueFormat,
+                ttlMillis,
+                isRemoved,
+                timing,
+                history == null ? null : history.lowerWatermarks(watermark));
     }
 
     /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */

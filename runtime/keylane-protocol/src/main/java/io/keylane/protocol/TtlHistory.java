@@ -21,7 +21,11 @@ public record TtlHistory(List<Change> changes) {
 
     /** A change is above the current watermark only after a command has lowered a wrong one. */
     TtlHistory lowerWatermarks(long maxWatermark) {
-        return maxWatermark == Long.MIN_VALUE ? this : new TtlHistory(changes.stream().map(change -> new Change(Math.min(change.watermark(), maxWatermark), change.addedMillis())).toList());
+        return maxWatermark == Long.MIN_VALUE
+                ? this
+                : new TtlHistory(changes.stream()
+                        .map(change -> new Change(Math.min(change.watermark(), maxWatermark), change.addedMillis()))
+                        .toList());
     }
 
     /** Returns by how much the current TTL exceeds the first one. It is not negative. */
@@ -40,10 +44,14 @@ public record TtlHistory(List<Change> changes) {
 
     /** Returns the watermark with which the expiry times of cells are compared. */
     public long toCellWatermark(long watermark) {
- long cellWatermark = watermark;
+        long cellWatermark = watermark;
         for (int index = changes.size() - 1; index >= 0; index--) {
             Change change = changes.get(index);
-            cellWatermark = Math.max(Math.min(cellWatermark, Math.min(watermark, change.watermark())), subtractSaturating(cellWatermark, change.addedMillis())); } return cellWatermark;
+            cellWatermark = Math.max(
+                    Math.min(cellWatermark, Math.min(watermark, change.watermark())),
+                    subtractSaturating(cellWatermark, change.addedMillis()));
+        }
+        return cellWatermark;
     }
 
     /** Converts the expiry time of a cell, or a result of {@link #toCellWatermark}, to the current TTL. */

@@ -112,8 +112,11 @@ class StateCatalogTest {
         StateCatalog lowered = wrong.withSchemas(longer, operator -> 5000);
 
         assertThat(lowered.computeCellWatermark(6000)).isEqualTo(5100);
-        for (StateCatalog rolledBack : List.of(lowered.withSchemas(catalog.schemas(), operator -> 6000), wrong.withSchemas(catalog.schemas(), operator -> 900_000))) {
-            assertThat(rolledBack.schemas().get(1).resolveTtlHistory().toCellWatermark(6000)).isEqualTo(6000);
+        for (StateCatalog rolledBack : List.of(
+                lowered.withSchemas(catalog.schemas(), operator -> 6000),
+                wrong.withSchemas(catalog.schemas(), operator -> 900_000))) {
+            assertThat(rolledBack.schemas().get(1).resolveTtlHistory().toCellWatermark(6000))
+                    .isEqualTo(6000);
         }
     }
 

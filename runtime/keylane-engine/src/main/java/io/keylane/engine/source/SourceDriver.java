@@ -278,7 +278,8 @@ public final class SourceDriver {
         for (SourceInput input : inputs) {
             SourceReader<Object> reader = input.reader;
             for (SourcePartition state : input.partitions.values()) {
-                long endOffset = reader == null || state.start.hasEnded() ? -1 : reader.getEndOffset(state.start.partition());
+                long endOffset =
+                        reader == null || state.start.hasEnded() ? -1 : reader.getEndOffset(state.start.partition());
                 if (endOffset >= 0) {
                     lag = Math.max(0, lag) + Math.max(0, endOffset - state.offset);
                 }
