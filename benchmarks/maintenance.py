@@ -137,7 +137,7 @@ def erase_cards(cluster: Cluster) -> Figures:
 
 def measure_balance(cluster: Cluster) -> Figures:
     start_seconds = time.time()
-    wait_until(lambda: cluster.get_status()["moving_shard_count"] == 0)
+    wait_until(lambda: int(cluster.get_status()["moving_shard_count"]) == 0)
     sizes = [cluster.read_metric(name, "store_disk_used_bytes") for name in cluster.list_nodes("storage")]
     return {"start": start_seconds, "end": time.time(), "largest_node_mb": max(sizes) / 1e6, "largest_per_smallest": max(sizes) / min(sizes)}
 

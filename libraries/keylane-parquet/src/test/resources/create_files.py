@@ -4,7 +4,7 @@ from datetime import date
 from decimal import Decimal
 from pathlib import Path
 
-import pyarrow as arrow
+import pyarrow as arrow  # type: ignore  # Only this generator needs pyarrow.
 from pyarrow import parquet
 
 table = arrow.table(
