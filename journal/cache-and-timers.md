@@ -10,6 +10,8 @@ array, value array) they are the worst case for a generational collector, and ab
 | A hash map of entry objects with a version list per epoch | Not built. Estimated 8 surviving objects per event. |
 | Entries appended to 64 KiB pages, a `long[]` index, FIFO eviction with copy-forward on a hit | Chosen. No object per entry. Versions of different epochs coexist without extra structure, and staging is a copy of bytes. |
 
+Each state now has its own sequence of pages ([record-path](record-path.md)).
+
 Pinning is per page and by epoch: whatever is touched stays until the *newest* epoch of that moment has completed. The
 first draft pinned a write by its own epoch. That is wrong: a record of epoch 5 blindly writes an entry that a record of
 epoch 6 is already fetching, checkpoint 5 completes, the page is evicted, and the slow response restores the old value.

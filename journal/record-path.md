@@ -76,14 +76,66 @@ These changes and the stall buffers ran alternately with 0.3.0, on a machine of 
 The remaining cost seems to be instructions, spread over many small steps per read and write.
 
 - The first `SegmentBuilder` created each `Segment`, and so its checksum, before it filled the array. Only the cluster simulation noticed. `TaskCluster` now checks checksums.
-- Seed 720625 of `TaskPropertyTest` fails with and without these changes. It has a slow key, whose rollback that test does not permit.
+- Seed 720625 of `TaskPropertyTest` fails with and without these changes. [It still does](#seed-720625).
+
+## A second pass: batches and the cache
+
+### Profiles of worker processes
+
+One worker, sampled for 9 to 20 s on three busy cores that it shared with all other nodes.
+
+| Load | Result |
+|---|---|
+| 2 tasks, 50,000 events/s | Tasks 10.1 to 11.8 us per event, main loop 2.8. Of the tasks: parsing 12%, output encoding 6%, compression 4%, the storage client 8%, prefetch passes 11%. 98% of the samples were in code of the optimizing compiler. |
+| One card with 95% | Of its thread: reading, parsing and routing 30%, bodies 8%, queues and callbacks 53%. So a separate reader gains at most 1.4 times. |
+| 50 tasks on 2 threads, 10,000 events/s | Tasks 28 us, main loop 14, compilers 7.6. Most of the tasks' time is in the same steps per record, which miss the processor's cache. |
+
+The exchange's output took 3% of the main loop in the last row, and less in the first. So local tasks still exchange chunks through the main loop, which also owns their credit.
+
+### Changes
+
+Each build ran `TaskBenchmark` in its own process, with 2.5 million cards, 50,000 merchants and 32 MiB per task. After a warm-up, the processes took turns on one core, 15,000 events at a time,
+for 25 or 50 turns. Each figure is one such series. All checksums were equal.
+
+| Change, alone | CPU time | Other effects |
+|---|---|---|
+| One log of pages per state. Eviction takes the log with the fewest hits in its oldest third, per byte. | +5.1% | Reads per event 2.30 to 2.08, after 3 million events |
+| `SentBatch` and `FetchBatch`: a cell's arrival changes only arrays, and only a late read gets a slot | -3.4% | |
+| A task's own lossless and immutable records are not decoded | -4.5% | 430 fewer allocated bytes |
+| The body length in an entry's header; keys and shards in `FetchBatch` | -2.8% | |
+| Keys of 8 to 40 bytes are compared as five overlapping words | -1.7% | |
+| A tournament tree of shards, no tree for a key's only timer, blocked records in an array | -3.2% with 60% authorizations that expire and windows of 500 ms | |
+| The count of due timers is kept until the watermark rises | -3.5% more on that workload | With the row above, -1% to -2.5% for a hot card |
+
+With a single log, the first row's code is no faster and reads 6% more. So its cost is not in the division among states. A read costs a storage node over 1 us, and may need the device, so it was kept.
+
+The first five rows ran against their parent on an idle machine, with 20 cores for the nodes: `--sampled --seconds 15 --workload-set cards=1000000`. Each is **one run**, and all were verified and overloaded.
+
+| Case | Events/s | Tasks, us per event | Reads per event | Storage readers, us per event |
+|---|---|---|---|---|
+| `hot-key-peak/card` | 224,000 to 242,000 | 8.73 to 8.38 | 0.62 to 0.49 | 1.58 to 0.93 |
+| `hot-key-peak/merchant` | 409,000 to 417,000 | 9.47 to 9.48 | 1.22 to 0.86 | 2.06 to 1.81 |
+| `headline --rate 800000` | 597,000 to 605,000 | 11.78 to 11.18 | 1.72 to 1.36 | 2.34 to 1.82 |
+
+The hot key has 80% of these events. **Only the reads have clearly fallen.** The workers' total CPU time is within the noise.
+
+### Wrong guesses
+
+- **Time-slicing two processes compares them fairly.** It showed -13% for the JVM's default inlining, and taking turns showed 0%. The process that ends last runs alone.
+- **Task threads slow each other down**, since a saturated one takes twice the time of `TaskBenchmark`. Three benchmarks in one process took 6.2 to 6.4 us, and one alone 6.4. Encoding, compression and Kafka explain about 1.5 us of that gap; the rest is unexplained.
+- `UseAVX=2`, against stalls after masked stores: +1.5%.
+
+## Seed 720625
+
+`TaskPropertyTest` still fails with `-Dseeds=720625`. Its tasks have no input windows, so one key with hundreds of sessions causes a rollback, which the test does not permit.
+
+With the rollback permitted, one epoch does not drain within 30 simulated minutes. All timers of the key join that epoch, and each scans its collection, one entry per 40 ms.
+Timers keep finishing, but the last ones need over 100 scans each. The probable cause, from the code: the collection cache has 3,750 bytes, so the view is unloaded, and each scan passes again over the entries
+that earlier timers have deleted and storage still has. Keeping the end of a view's empty prefix while it has recent writes should make that linear. It was not built.
 
 ## Next steps
 
-1. **Codecs**, the largest part: parser, record serializers and JSON output.
-2. **Declared lossless serializers.** A task's own immutable records and the values of hot keys would then need no decoding. Decoding the former took 3.5%, and more with their keys.
-3. **Reads tracked per request.** `RequestTable` keeps a slot, a latency sample and node health per read. One slot per message, split only at a timeout, would save most of the client's 5%.
-4. **The hot partition.** With 95% of the events on one card, parsing and routing take over a quarter of the thread. All their records now leave as chunks, so another thread can run them.
-5. **One task structure.** Only the output edge is typed. `ChainedTask` still wraps one `Task` per fragment, and tasks of one worker exchange chunks through the main loop.
-6. **One memory pool** with one rollback rule. Not started.
-7. **Small rounds.** Renew the young objects per number of records instead of per round, and size the arrays of an epoch from its predecessor.
+1. **The hot partition.** Separate its reader within a second instead of 30, and keep the decoded value while a key's queue runs.
+2. **Many tasks.** The tasks of one thread could share one cache, epoch queue and outbox, so that their batches are large.
+3. **One task structure.** Only the output edge is typed. `ChainedTask` still wraps one `Task` per fragment.
+4. **One memory pool** with one rollback rule. Not started.
