@@ -75,6 +75,7 @@ final class SnapshotClient {
     private int batchShardCount = BATCH_GROWTH_FACTOR;
 
     private long nextRenewalNanos;
+private boolean isAdvanceScheduled;
 
     SnapshotClient(
             StorageContext context,
@@ -173,7 +174,9 @@ final class SnapshotClient {
         // A shard that stops the job may also be waiting for this copy to end.
         boolean isUrgent =
                 repairs.stream().anyMatch(repair -> repair.needsSnapshot() && peers.isNeededForQuorum(repair.shard));
-        if (!pausedPeers.contains(peer) && (isUrgent || throttle.allowsRequest(context.getNanos()))) {
+        if (!isUrgent && !throttle.allowsRequest(context.getNanos())) {
+            scheduleAdvance();
+        } else if (!pausedPeers.contains(peer)) {
             context.sendMessage(
                     peer,
                     new RunRequest(
@@ -181,6 +184,17 @@ final class SnapshotClient {
                             isUrgent ? Purpose.QUORUM_REPAIR : Purpose.REPAIR,
                             context.getStore().getRunFormat(),
                             copy.getQueries()));
+        }
+    }
+
+    /** Waiting for the next tick instead would lose its time whenever a copy cannot exceed the rate afterwards. */
+    private void scheduleAdvance() {
+        if (!isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            context.schedule(throttle.getDelayNanos(context.getNanos()), () -> {
+                isAdvanceScheduled = false;
+                advanceCopies();
+            });
         }
     }
 
