@@ -86,7 +86,6 @@ class Cluster:
             start = executor.submit(self.run_keylane, "cluster", "start-node", "storage-0")
             wait_until(self.has_repair_started)
             start_seconds, start_bytes = time.time(), self.read_metric("storage-0", "storage_repaired_bytes_total")
-            wait_until(lambda: self.read_metric("storage-0", "storage_imported_shards_total") > 0)
             wait_until(lambda: self.read_metric("storage-0", "storage_lagging_shards") == 0)
             end_seconds, copied_bytes = time.time(), self.read_metric("storage-0", "storage_repaired_bytes_total")
             start.result()
@@ -96,7 +95,7 @@ class Cluster:
 
     def has_repair_started(self) -> bool:
         try:
-            return self.read_metric("storage-0", "storage_repaired_bytes_total") > 0
+            return all(self.read_metric("storage-0", name) > 0 for name in ("storage_repaired_bytes_total", "storage_lagging_shards"))
         except OSError:
             return False
 
@@ -176,8 +175,9 @@ def run_benchmark(options: argparse.Namespace, cluster: Cluster, start_checker: 
     workload = [*kafka, "--workload", REPOSITORY / "benchmarks/checker/workloads/standard.properties", "--seed", random.getrandbits(30),
                 *(f"--set={value}" for value in [f"preload={options.purchases}", f"events={options.rate * options.seconds}", f"event_time_rate={options.rate}",
                                                  f"hold-timeout-ms={options.hold_timeout_ms}", *options.workload_set])]
-    # The peers' logs must not cover the outage.
-    settings = ["storage.log-flush-size=32MiB", "storage.log-retention-size=8MiB"] if "return" in options.operations else []
+    # The peers' logs must cover neither the outage nor the whole state.
+    has_short_log = "return" in options.operations or options.cards * options.purchases < 10_000_000
+    settings = ["storage.log-flush-size=32MiB", "storage.log-retention-size=8MiB"] if has_short_log else []
     start_checker("broker", "--port", options.base_port, "--data", directory / "kafka")
     wait_until(lambda: '"ready":true' in (directory / "broker.log").read_text())
     run_command(CHECKER, "produce", *workload, "--topics-only")
