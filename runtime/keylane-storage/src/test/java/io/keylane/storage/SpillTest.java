@@ -12,7 +12,9 @@ import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,29 @@ final class SpillTest {
 
         assertThat(cluster.getCount("c", "imported.shards")).isEqualTo(SHARD_COUNT);
         assertThat(cluster.getCount("c", "corruptions")).isZero();
+    }
+
+    @Test
+    void finishesUnderLoadAlthoughSpillingIsSlowerThanEpochs() {
+        startImports(256);
+        Set<String> writtenFiles = new HashSet<>(listFiles(".spill"));
+        // Each new file takes 20 ms, so a step of all shards takes longer than the epochs that it spills.
+        cluster.simulation
+                .findRunningNode("c")
+                .setLoopDelay(loop -> loop.equals("storage-spill")
+                        ? 20_000_000
+                                * listFiles(".spill").stream()
+                                        .filter(writtenFiles::add)
+                                        .count()
+                        : 0);
+        areDigestsPending = false;
+
+        for (int count = 0; count < 12 && !cluster.isHealthy("c"); count++) {
+            job.runEpochs(100);
+        }
+
+        assertThat(cluster.isHealthy("c")).isTrue();
+        job.verifyNode("c");
     }
 
     @Test

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /**
  * A temporary file with consecutive segments of one shard, as log records. No recovery reads it.
  *
- * <p>Thread ownership: the copy loop, where the methods that take a {@link Disk} block. The getters of a written file suit any thread.
+ * <p>Thread ownership: the spill loop, where the methods that take a {@link Disk} block. The getters of a written file suit any thread.
  */
 public final class SpillFile {
     private static final Pattern NAME_PATTERN = Pattern.compile("job-\\d+-shard-\\d+-\\d+\\.spill");

@@ -75,7 +75,7 @@ final class SnapshotClient {
     private int batchShardCount = BATCH_GROWTH_FACTOR;
 
     private long nextRenewalNanos;
-private boolean isAdvanceScheduled;
+    private boolean isAdvanceScheduled;
 
     SnapshotClient(
             StorageContext context,

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,10 +26,10 @@ import java.util.function.Predicate;
  *   <li>A restart discards the files, so a shard serves only once the store has flushed their segments.
  * </ul>
  *
- * <p>Thread ownership: the main loop. The copy loop writes, loads and deletes the files.
+ * <p>Thread ownership: the main loop. The spill loop writes, loads and deletes the files.
  */
 final class SegmentSpiller {
-    /** What one task of the copy loop reads, and what the applier takes ahead of live segments. */
+    /** What one task of the spill loop reads, and what the applier takes ahead of live segments. */
     private static final int STEP_BYTES = 8 << 20;
 
     private final StorageContext context;
@@ -69,10 +70,15 @@ final class SegmentSpiller {
                 .sum();
     }
 
-    /** Starts to spill the deferred segments of all shards, so that a record with several of them is read once. */
+    /**
+     * Starts to spill the deferred segments of all shards, so that a record with several of them is read once. It omits the
+     * shards whose last files are loaded next. During consecutive steps, each would otherwise always have a further file.
+     */
     void spillSegments() {
-        List<ShardReplica> shards =
-                job.getShards().stream().filter(SegmentSpiller::canSpill).toList();
+        Set<SpillFile> nextFiles = new HashSet<>(selectFilesToLoad());
+        List<ShardReplica> shards = job.getShards().stream()
+                .filter(shard -> canSpill(shard) && !nextFiles.contains(shard.spillFiles.peekLast()))
+                .toList();
         if (isWriting || shards.isEmpty()) {
             return;
         }
@@ -90,7 +96,7 @@ final class SegmentSpiller {
                 || (!candidates.isEmpty()
                         && shards.stream().anyMatch(shard -> shard.deferred.size() > maxSegmentsPerShard));
         isWriting = true;
-        context.computeResult(context.getCopyLoop(), step::tryWriteFiles, isWritten -> {
+        context.computeResult(context.getSpillLoop(), step::tryWriteFiles, isWritten -> {
             isWriting = false;
             step.getOutputs().forEach(output -> completeWrite(output, isWritten));
             if (isWritten && isPartial) {
@@ -130,11 +136,11 @@ final class SegmentSpiller {
             for (SpillFile file : files) {
                 ShardReplica shard = getShard(file);
                 context.computeResult(
-                        context.getCopyLoop(),
+                        context.getSpillLoop(),
                         () -> SpillStep.readSegments(context, shard, file),
                         segments -> completeLoad(file, segments));
             }
-            context.runTask(context.getCopyLoop(), () -> {}, () -> isLoading = false);
+            context.runTask(context.getSpillLoop(), () -> {}, () -> isLoading = false);
         }
     }
 
@@ -187,7 +193,7 @@ final class SegmentSpiller {
             return;
         }
         List<String> names = files.stream().map(SpillFile::getName).toList();
-        context.runTask(context.getCopyLoop(), () -> {
+        context.runTask(context.getSpillLoop(), () -> {
             try {
                 SpillFile.deleteFiles(context.getDisk(), names);
             } catch (IOException exception) {

@@ -79,7 +79,7 @@ final class SpillStep {
         return outputs.values();
     }
 
-    /** Runs on the copy loop. */
+    /** Runs on the spill loop. */
     boolean tryWriteFiles() {
         LogReader reader = new LogReader(context);
         try {
@@ -101,7 +101,7 @@ final class SpillStep {
         }
     }
 
-    /** Runs on the copy loop. Returns the segments that a step has written to {@code file}, or none if it is unreadable. */
+    /** Runs on the spill loop. Returns the segments that a step has written to {@code file}, or none if it is unreadable. */
     static List<StagedSegment> readSegments(StorageContext context, ShardReplica shard, SpillFile file) {
         List<StagedSegment> segments = new ArrayList<>();
         List<LogEntry> earlierParts = new ArrayList<>();

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The main loop owns all replica state and calls these methods, unless one says otherwise. Blocking work runs on the
  * log loop (log writes), the log read loop (reads and deletions of log files), the apply loop (changes to the store),
- * the copy loop (snapshots), the digest loop (comparisons of replicas) and readers.
+ * the copy loop (snapshots), the digest loop (comparisons of replicas), the spill loop and readers.
  */
 public final class StorageContext {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageContext.class);
@@ -43,6 +43,7 @@ public final class StorageContext {
     private final EventLoop applyLoop;
     private final EventLoop copyLoop;
     private final EventLoop digestLoop;
+    private final EventLoop spillLoop;
     private final Set<ShardSnapshot> openSnapshots = Collections.synchronizedSet(new LinkedHashSet<>());
     private volatile @Nullable StateStore store;
     private volatile @Nullable StoreProvider storeProvider;
@@ -67,7 +68,8 @@ public final class StorageContext {
         this.applyLoop = environment.createLoop("storage-apply");
         this.copyLoop = environment.createLoop("storage-copy");
         this.digestLoop = environment.createLoop("storage-digest");
-        loops.addAll(List.of(logLoop, logReadLoop, applyLoop, copyLoop, digestLoop));
+        this.spillLoop = environment.createLoop("storage-spill");
+        loops.addAll(List.of(logLoop, logReadLoop, applyLoop, copyLoop, digestLoop, spillLoop));
     }
 
     public Environment getEnvironment() {
@@ -132,6 +134,10 @@ public final class StorageContext {
 
     public EventLoop getCopyLoop() {
         return copyLoop;
+    }
+
+    public EventLoop getSpillLoop() {
+        return spillLoop;
     }
 
     public EventLoop getDigestLoop() {
@@ -231,9 +237,9 @@ public final class StorageContext {
         });
     }
 
-    /** Runs {@code action} on the main loop after the submitted deletions of log files and closings of snapshots. */
+    /** Runs {@code action} on the main loop after the submitted deletions of log and spill files, and closings of snapshots. */
     public void runAfterReleases(Runnable action) {
-        runTask(logReadLoop, () -> {}, () -> runTask(copyLoop, () -> {}, action));
+        runTask(spillLoop, () -> {}, () -> runTask(logReadLoop, () -> {}, () -> runTask(copyLoop, () -> {}, action)));
     }
 
     /** Ends all loops. The last one closes the store and runs {@code onClosed}. */
