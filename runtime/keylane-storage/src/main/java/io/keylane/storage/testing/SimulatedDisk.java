@@ -119,10 +119,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
 
     @Override
     public long getFreeBytes() {
-        // The sum would otherwise take a tenth of a random run.
-        return capacityBytes == Long.MAX_VALUE
-                ? capacityBytes
-                : capacityBytes
+        return capacityBytes
                         - files.values().stream()
                                 .mapToLong(file -> file.bytes.getSize())
                                 .sum();
