@@ -1,5 +1,7 @@
 package io.keylane.transfer.edit;
 
+import java.util.TreeMap;
+import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
@@ -33,7 +35,7 @@ final class JobEraser {
     /** Lets the job catch up between two pauses. */
     private static final Duration BATCH_INTERVAL = Duration.ofSeconds(5);
 
-    record Result(CheckpointId lastCommit, Set<Integer> matchedIndexes) {}
+    record Result(ErasureRequest.Deletions deletions, Set<Integer> matchedIndexes) {}
 
     private final ClusterClient client;
     private final String jobName;
@@ -59,7 +61,7 @@ final class JobEraser {
 
     /** Starts the search at {@code checkpoint}. */
     Result eraseKeys(PinnedCheckpoint checkpoint, Consumer<String> output) throws IOException {
-        CheckpointId lastCommit = checkpoint.checkpoint();
+        var deletions = new ErasureRequest.Deletions(checkpoint.jobInstanceId(), new TreeMap<>());
         runRound(checkpoint, 0);
         for (int startIndex = 0; startIndex < keyCount; ) {
             if (startIndex > 0) {
@@ -68,11 +70,11 @@ final class JobEraser {
             runRoundsUntilShort(startIndex);
             int endIndex = KeyEraser.findBatchEnd(search, startIndex);
             KeyEraser.Deletion deletion = eraseBatch(startIndex, endIndex);
-            lastCommit = deletion.checkpoint();
-            output.accept("Erased %d entries at checkpoint %s.".formatted(deletion.entryCount(), lastCommit));
+            deletions.keyCountsByCommit().put(deletion.checkpoint(), endIndex);
+            output.accept("Erased %d entries at checkpoint %s.".formatted(deletion.entryCount(), deletion.checkpoint()));
             startIndex = endIndex;
         }
-        return new Result(lastCommit, search.listMatchedIndexes());
+        return new Result(deletions, search.listMatchedIndexes());
     }
 
     /** Each pin also seals the memtables, so the next round skips what they have now. */

@@ -95,14 +95,7 @@ public final class StateEraser {
         StateCatalog catalog = checkNames(request, checkpoint.catalog());
         List<byte[]> keys = request.serializeKeys(catalog);
         ErasedKeys erasedKeys = request.hashKeys(catalog, new SecureRandom().nextLong());
-        var savepointErasures = new SavepointErasures(
-                client,
-                jobName,
-                request,
-                checkSavepoints(request, savepoints),
-                savepointAccess,
-                isFromOtherPath,
-                purgeTimeout);
+        Set<SavepointAddress> namedSavepoints = checkSavepoints(request, savepoints);
         if (hasUnfinishedImport()) {
             throw new StartupException(
                     ("Nothing was erased: an unfinished import or restore of job='%s' may hold the keys too."
@@ -115,10 +108,11 @@ public final class StateEraser {
                 request.erasureId(),
                 jobName,
                 checkpoint.jobId(),
-                result.lastCommit(),
+                result.deletions().keyCountsByCommit().lastKey(),
                 erasedKeys.listShards(keys, checkpoint.placement().getShardCount()));
         List<String> failures = new ArrayList<>();
-        Set<Integer> matchedIndexes = new HashSet<>(result.matchedIndexes());
+        var savepointErasures = new SavepointErasures(client, jobName, request.withDeletions(result.deletions()), namedSavepoints, savepointAccess, isFromOtherPath, purgeTimeout);
+Set<Integer> matchedIndexes = new HashSet<>(result.matchedIndexes());
         matchedIndexes.addAll(savepointErasures.eraseKeys(true, output, failures));
         List<String> removedNodeNames = List.of();
         if (waitsForLastByte) {

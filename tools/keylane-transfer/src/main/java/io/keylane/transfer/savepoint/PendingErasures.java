@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * hide keys from guessing, so the manifest has them encrypted like the runs.
  *
  * @param keys one element per set of targets, because a restore reads all entries for each
- * @param shards those that may have an entry of {@code keys}
+ * @param shards those that may have an erased entry, which may be a deleted one
  */
 record PendingErasures(List<String> erasureIds, List<ErasedKeys> keys, int[] shards) {
     private static final PendingErasures NONE = new PendingErasures(List.of(), List.of(), new int[0]);
@@ -64,12 +64,12 @@ record PendingErasures(List<String> erasureIds, List<ErasedKeys> keys, int[] sha
     }
 
     PendingErasures addErasure(String erasureId, ErasedKeys addedKeys, int[] addedShards) {
-        if (erasureIds.contains(erasureId) || addedKeys.countKeys() == 0) {
+        if (erasureIds.contains(erasureId) || addedKeys.targets().isEmpty()) {
             return this;
         }
         List<ErasedKeys> newKeys = new ArrayList<>(keys);
         newKeys.replaceAll(earlier -> earlier.tryConcatenate(addedKeys).orElse(earlier));
-        if (newKeys.equals(keys)) {
+        if (newKeys.equals(keys) && addedKeys.countKeys() > 0) {
             newKeys.add(addedKeys);
         }
         return new PendingErasures(

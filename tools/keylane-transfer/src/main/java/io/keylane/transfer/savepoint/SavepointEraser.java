@@ -48,7 +48,9 @@ public final class SavepointEraser {
         requestedKeys = request.hashKeys(manifest.catalog(), earlier.selectHashSeed());
         int[] shards =
                 requestedKeys.listShards(request.serializeKeys(manifest.catalog()), manifest.shardFileBytes().length);
-        erasures = earlier.addErasure(request.erasureId(), requestedKeys, shards);
+        // State that follows a key's deletion stays, because a restore does not read its records again.
+        int deletedCount = request.deletions().countDeletedKeys(manifest.jobInstanceId(), manifest.checkpoint());
+        erasures = earlier.addErasure(request.erasureId(), requestedKeys.skipKeys(deletedCount), shards);
     }
 
     /**

@@ -1,5 +1,9 @@
 package io.keylane.transfer.state;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.api.JobGraph;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
@@ -14,13 +18,31 @@ import java.util.function.Function;
  *
  * @param mapNames the map states, as {@code OPERATOR/STATE}, that lose the keys as map keys
  * @param keySerializer returns the keys in a format
+ * @param deletions what the job has committed so far
  */
 public record ErasureRequest(
         String erasureId,
         JobGraph graph,
         String operator,
         List<String> mapNames,
-        Function<ValueJson<?>, List<byte[]>> keySerializer) {
+        Function<ValueJson<?>, List<byte[]>> keySerializer, Deletions deletions) {
+    /** @param keyCountsByCommit how many of the first keys were deleted through each commit */
+    public record Deletions(String jobInstanceId, NavigableMap<CheckpointId, Integer> keyCountsByCommit) {
+        /** Returns how many of the first keys have only later state in a savepoint of {@code checkpoint}. */
+        public int countDeletedKeys(String savedInstanceId, CheckpointId checkpoint) {
+            Map.Entry<CheckpointId, Integer> commit = keyCountsByCommit.floorEntry(checkpoint);
+            return commit != null && savedInstanceId.equals(jobInstanceId) ? commit.getValue() : 0;
+        }
+    }
+
+    public ErasureRequest(String erasureId, JobGraph graph, String operator, List<String> mapNames, Function<ValueJson<?>, List<byte[]>> keySerializer) {
+        this(erasureId, graph, operator, mapNames, keySerializer, new Deletions("", new TreeMap<>()));
+    }
+
+    public ErasureRequest withDeletions(Deletions newDeletions) {
+        return new ErasureRequest(erasureId, graph, operator, mapNames, keySerializer, newDeletions);
+    }
+
     /** Returns the names of the map states of {@code catalog} . */
     public static List<String> listMapNames(StateCatalog catalog) {
         return catalog.schemas().stream()

@@ -1,5 +1,7 @@
 package io.keylane.transfer.savepoint;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -166,6 +168,17 @@ class SavepointEraserTest {
         var request = new ErasureRequest("immediate", graph, operator, List.of(), keySerializer);
         return SavepointEraser.eraseKeys(openStorage(), request, false, lockTimeout)
                 .matchedIndexes();
+    }
+
+    @Test
+    void keepsStateThatFollowsDeletionOfItsKey() throws IOException {
+        var request = new ErasureRequest("batches", graph, "counts", List.of(), format -> List.of(format.serializeArgument("a"), format.serializeArgument("b")))
+                .withDeletions(new ErasureRequest.Deletions("instance", new TreeMap<>(Map.of(CHECKPOINT, 1, new CheckpointId(2, 2), 2))));
+
+        SavepointEraser.eraseKeys(openStorage(), request, true, LOCK_TIMEOUT);
+        SavepointEraser.eraseKeys(openStorage(), request, false, LOCK_TIMEOUT);
+
+        assertThat(eraseKeys(List.of("a", "b"), LOCK_TIMEOUT)).containsExactly(0);
     }
 
     @Test
