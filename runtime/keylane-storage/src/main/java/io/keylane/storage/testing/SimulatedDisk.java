@@ -120,9 +120,9 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     @Override
     public long getFreeBytes() {
         return capacityBytes
-                        - files.values().stream()
-                                .mapToLong(file -> file.bytes.getSize())
-                                .sum();
+                - files.values().stream()
+                        .mapToLong(file -> file.bytes.getSize())
+                        .sum();
     }
 
     public int getSyncCount() {

@@ -1,12 +1,9 @@
 package io.keylane.transfer.edit;
 
-import java.util.TreeMap;
-import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.node.StartupException;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.PageReader;
@@ -15,12 +12,14 @@ import io.keylane.transfer.editor.ErasureSearch;
 import io.keylane.transfer.editor.KeyEraser;
 import io.keylane.transfer.editor.ToolReaders;
 import io.keylane.transfer.session.ToolSession;
+import io.keylane.transfer.state.ErasureRequest;
 import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Deletes the entries of keys from a job. It pauses the job once per batch of the {@link KeyEraser}, after the search. */
@@ -71,7 +70,8 @@ final class JobEraser {
             int endIndex = KeyEraser.findBatchEnd(search, startIndex);
             KeyEraser.Deletion deletion = eraseBatch(startIndex, endIndex);
             deletions.keyCountsByCommit().put(deletion.checkpoint(), endIndex);
-            output.accept("Erased %d entries at checkpoint %s.".formatted(deletion.entryCount(), deletion.checkpoint()));
+            output.accept(
+                    "Erased %d entries at checkpoint %s.".formatted(deletion.entryCount(), deletion.checkpoint()));
             startIndex = endIndex;
         }
         return new Result(deletions, search.listMatchedIndexes());

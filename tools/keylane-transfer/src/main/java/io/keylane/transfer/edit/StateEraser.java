@@ -111,8 +111,15 @@ public final class StateEraser {
                 result.deletions().keyCountsByCommit().lastKey(),
                 erasedKeys.listShards(keys, checkpoint.placement().getShardCount()));
         List<String> failures = new ArrayList<>();
-        var savepointErasures = new SavepointErasures(client, jobName, request.withDeletions(result.deletions()), namedSavepoints, savepointAccess, isFromOtherPath, purgeTimeout);
-Set<Integer> matchedIndexes = new HashSet<>(result.matchedIndexes());
+        var savepointErasures = new SavepointErasures(
+                client,
+                jobName,
+                request.withDeletions(result.deletions()),
+                namedSavepoints,
+                savepointAccess,
+                isFromOtherPath,
+                purgeTimeout);
+        Set<Integer> matchedIndexes = new HashSet<>(result.matchedIndexes());
         matchedIndexes.addAll(savepointErasures.eraseKeys(true, output, failures));
         List<String> removedNodeNames = List.of();
         if (waitsForLastByte) {

@@ -57,7 +57,14 @@ public record ErasedKeys(long hashSeed, List<Target> targets) {
 
     /** Returns the keys from {@code startIndex} on. */
     public ErasedKeys skipKeys(int startIndex) {
-        return new ErasedKeys(hashSeed, targets.stream().map(target -> new Target(target.operator, target.mapState, target.digests.subList(startIndex, target.digests.size()))).toList());
+        return new ErasedKeys(
+                hashSeed,
+                targets.stream()
+                        .map(target -> new Target(
+                                target.operator,
+                                target.mapState,
+                                target.digests.subList(startIndex, target.digests.size())))
+                        .toList());
     }
 
     /** Returns the keys of both, if {@code other} has the same seed and targets. */

@@ -1,16 +1,16 @@
 package io.keylane.transfer.state;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.api.JobGraph;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.transfer.editor.ErasedKeys.KeyDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -25,7 +25,8 @@ public record ErasureRequest(
         JobGraph graph,
         String operator,
         List<String> mapNames,
-        Function<ValueJson<?>, List<byte[]>> keySerializer, Deletions deletions) {
+        Function<ValueJson<?>, List<byte[]>> keySerializer,
+        Deletions deletions) {
     /** @param keyCountsByCommit how many of the first keys were deleted through each commit */
     public record Deletions(String jobInstanceId, NavigableMap<CheckpointId, Integer> keyCountsByCommit) {
         /** Returns how many of the first keys have only later state in a savepoint of {@code checkpoint}. */
@@ -35,7 +36,12 @@ public record ErasureRequest(
         }
     }
 
-    public ErasureRequest(String erasureId, JobGraph graph, String operator, List<String> mapNames, Function<ValueJson<?>, List<byte[]>> keySerializer) {
+    public ErasureRequest(
+            String erasureId,
+            JobGraph graph,
+            String operator,
+            List<String> mapNames,
+            Function<ValueJson<?>, List<byte[]>> keySerializer) {
         this(erasureId, graph, operator, mapNames, keySerializer, new Deletions("", new TreeMap<>()));
     }
 

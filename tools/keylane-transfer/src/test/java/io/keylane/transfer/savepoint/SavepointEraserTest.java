@@ -1,7 +1,5 @@
 package io.keylane.transfer.savepoint;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,7 +35,9 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -172,8 +172,14 @@ class SavepointEraserTest {
 
     @Test
     void keepsStateThatFollowsDeletionOfItsKey() throws IOException {
-        var request = new ErasureRequest("batches", graph, "counts", List.of(), format -> List.of(format.serializeArgument("a"), format.serializeArgument("b")))
-                .withDeletions(new ErasureRequest.Deletions("instance", new TreeMap<>(Map.of(CHECKPOINT, 1, new CheckpointId(2, 2), 2))));
+        var request = new ErasureRequest(
+                        "batches",
+                        graph,
+                        "counts",
+                        List.of(),
+                        format -> List.of(format.serializeArgument("a"), format.serializeArgument("b")))
+                .withDeletions(new ErasureRequest.Deletions(
+                        "instance", new TreeMap<>(Map.of(CHECKPOINT, 1, new CheckpointId(2, 2), 2))));
 
         SavepointEraser.eraseKeys(openStorage(), request, true, LOCK_TIMEOUT);
         SavepointEraser.eraseKeys(openStorage(), request, false, LOCK_TIMEOUT);
