@@ -131,12 +131,12 @@ Alternating runs of the whole round, which also had other changes of the node, s
 
 | Threads | `cc3a654a` | `98162f79` |
 |---|---|---|
-| Flush and copying | 4.16, 4.24 | 3.51, 3.53, 3.90 |
-| Readers | 4.10, 4.13 | 3.86, 3.74, 3.93 |
-| Apply | 1.56, 1.63 | 1.46, 1.45, 1.50 |
-| Main loop, with transport | 4.46, 4.43 | 4.04, 4.02, 4.32 |
-| All but the JIT compiler | 16.05, 16.08 | 14.68, 14.30, 15.49 |
-| All | 18.17, 18.47 | 17.11, 16.84, 18.27 |
+| Flush and copying | 4.16, 4.24, 4.38 | 3.51, 3.53, 3.90 |
+| Readers | 4.10, 4.13, 4.08 | 3.86, 3.74, 3.93 |
+| Apply | 1.56, 1.63, 1.60 | 1.46, 1.45, 1.50 |
+| Main loop, with transport | 4.46, 4.43, 4.03 | 4.04, 4.02, 4.32 |
+| All but the JIT compiler | 16.05, 16.08, 15.94 | 14.68, 14.30, 15.49 |
+| All | 18.17, 18.47, 18.23 | 17.11, 16.84, 18.27 |
 
 **Wrong guess: hash tables would save 1.2 us.** A lookup in one touches about five cache lines instead of 25, but they are dependent and on different pages,
 whereas those of a block are adjacent. Nearly a third of the building was the kernel's zeroing of new memory.
