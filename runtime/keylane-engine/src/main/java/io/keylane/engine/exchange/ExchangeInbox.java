@@ -126,7 +126,7 @@ final class ExchangeInbox {
 
     void addElement(int senderIndex, StreamElement element) {
         Sender sender = senders.get(senderIndex);
-        if (sender.receivedEpoch > 0 && element.epoch() != sender.receivedEpoch + 1) {
+        if (senderIndex != workerIndex && sender.receivedEpoch > 0 && element.epoch() != sender.receivedEpoch + 1) {
             throw new IllegalStateException("Epoch out of order: senderIndex=%d sent epoch=%d, expected epoch=%d"
                     .formatted(senderIndex, element.epoch(), sender.receivedEpoch + 1));
         }
