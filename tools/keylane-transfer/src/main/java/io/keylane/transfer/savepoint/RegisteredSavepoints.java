@@ -1,5 +1,6 @@
 package io.keylane.transfer.savepoint;
 
+import java.io.Closeable;
 import io.keylane.admin.ClusterClient;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
@@ -17,7 +18,22 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
         return client.listSavepoints(jobName);
     }
 
-    void registerSavepoint(SavepointStorage storage, String jobInstanceId, CheckpointId checkpoint) throws IOException {
+    /**
+ * Lists a savepoint before its checkpoint is pinned, so an erasure either precedes that checkpoint or finds the savepoint. Closing the result
+ * removes the entry, unless {@link #registerSavepoint} has replaced it.
+ */
+Closeable announceSavepoint(SavepointStorage storage) throws IOException {
+ String jobInstanceId = client.describeOutput().instanceId();
+ if (jobInstanceId.isEmpty() || !findLocations(storage).isEmpty()) { return () -> {}; }
+ registerSavepoint(storage, jobInstanceId, CheckpointId.INITIAL);
+ return () -> {
+  if (storage.readManifestBytes() == null) {
+   findLocations(storage).stream().filter(location -> location.checkpoint().equals(CheckpointId.INITIAL)).forEach(location -> client.registerSavepoint(location, false));
+  }
+ };
+}
+
+void registerSavepoint(SavepointStorage storage, String jobInstanceId, CheckpointId checkpoint) throws IOException {
         client.registerSavepoint(
                 createLocation(
                         storage,
