@@ -104,7 +104,7 @@ final class BucketUpdate implements SavepointUpdate {
 
     @Override
     public Path createTemporaryDirectory(DataKey key) throws IOException {
-        return Files.createTempDirectory("keylane-savepoint-");
+        return TemporaryStore.createLocalDirectory();
     }
 
     @Override

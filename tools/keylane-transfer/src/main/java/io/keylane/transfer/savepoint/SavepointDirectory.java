@@ -235,7 +235,7 @@ final class SavepointDirectory extends SavepointStorage {
         @Override
         public Path createTemporaryDirectory(DataKey key) throws IOException {
             if (key.wrappedKey() != null) {
-                return Files.createTempDirectory("keylane-savepoint-");
+                return TemporaryStore.createLocalDirectory();
             }
             Path pending = directory.resolve(SavepointEraser.PENDING_DIRECTORY);
             PrivateFiles.deleteRecursively(pending);
