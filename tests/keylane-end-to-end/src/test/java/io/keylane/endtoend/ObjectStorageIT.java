@@ -57,7 +57,9 @@ class ObjectStorageIT extends AccountClusterFixture {
     @Test
     void restoresEncryptedIncrementAfterFaultsAndDeletionOfItsBase() throws IOException {
         Set<String> expectedEntries = exportEntries();
-        runCommand("savepoint create", "--portable", directory.resolveSibling("refused")).requireFailure("computeFingerprint"); saveWithFaults();
+        runCommand("savepoint create", "--portable", directory.resolveSibling("refused"))
+                .requireFailure("computeFingerprint");
+        saveWithFaults();
         runCommand("savepoint verify", keyOption, FIRST).requireSuccess();
 
         runCommand("savepoint create", "--base", FIRST, SECOND).requireFailure("is encrypted");

@@ -10,7 +10,6 @@ import io.keylane.storage.object.ObjectWriter;
 import io.keylane.storage.savepoint.RunCodec;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.keylane.transfer.savepoint;
 
-import java.io.Closeable;
 import io.keylane.admin.ClusterClient;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.storage.object.ObjectStoreException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,21 +19,25 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
     }
 
     /**
- * Lists a savepoint before its checkpoint is pinned, so an erasure either precedes that checkpoint or finds the savepoint. Closing the result
- * removes the entry, unless {@link #registerSavepoint} has replaced it.
- */
-Closeable announceSavepoint(SavepointStorage storage) throws IOException {
- String jobInstanceId = client.describeOutput().instanceId();
- if (jobInstanceId.isEmpty() || !findLocations(storage).isEmpty()) { return () -> {}; }
- registerSavepoint(storage, jobInstanceId, CheckpointId.INITIAL);
- return () -> {
-  if (storage.readManifestBytes() == null) {
-   findLocations(storage).stream().filter(location -> location.checkpoint().equals(CheckpointId.INITIAL)).forEach(location -> client.registerSavepoint(location, false));
-  }
- };
-}
+     * Lists a savepoint before its checkpoint is pinned, so an erasure either precedes that checkpoint or finds the savepoint. Closing the result
+     * removes the entry, unless {@link #registerSavepoint} has replaced it.
+     */
+    Closeable announceSavepoint(SavepointStorage storage) throws IOException {
+        String jobInstanceId = client.describeOutput().instanceId();
+        if (jobInstanceId.isEmpty() || !findLocations(storage).isEmpty()) {
+            return () -> {};
+        }
+        registerSavepoint(storage, jobInstanceId, CheckpointId.INITIAL);
+        return () -> {
+            if (storage.readManifestBytes() == null) {
+                findLocations(storage).stream()
+                        .filter(location -> location.checkpoint().equals(CheckpointId.INITIAL))
+                        .forEach(location -> client.registerSavepoint(location, false));
+            }
+        };
+    }
 
-void registerSavepoint(SavepointStorage storage, String jobInstanceId, CheckpointId checkpoint) throws IOException {
+    void registerSavepoint(SavepointStorage storage, String jobInstanceId, CheckpointId checkpoint) throws IOException {
         client.registerSavepoint(
                 createLocation(
                         storage,

@@ -52,7 +52,8 @@ public final class SavepointWriter {
 
     /** With a {@code portableGraph}, it stores the fingerprints of the offsets in that job's sources. */
     public SavepointManifest writeSavepoint(@Nullable JobGraph portableGraph) throws IOException {
-        try (SavepointUpdate.Creation creation = storage.beginCreation(base); var unused = new RegisteredSavepoints(client, client.getStatus().job()).announceSavepoint(storage)) {
+        try (SavepointUpdate.Creation creation = storage.beginCreation(base);
+                var unused = new RegisteredSavepoints(client, client.getStatus().job()).announceSavepoint(storage)) {
             return PinnedScan.runScan(client, scanner -> {
                 SavepointManifest manifest = copyCheckpoint(scanner.getCheckpoint(), creation, portableGraph);
                 // An erasure waits for the pin, and then needs the manifest.

@@ -1,11 +1,8 @@
 package io.keylane.transfer.savepoint;
 
-import io.keylane.node.StartupException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.node.PrivateFiles;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
@@ -24,9 +21,12 @@ import io.keylane.transfer.state.CheckpointScanner;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +36,8 @@ import java.util.function.IntFunction;
 /** A command's own store, which converts between runs and entries. Not thread-safe. */
 final class TemporaryStore implements Closeable {
     static final StoreMemory MEMORY = new StoreMemory(256 << 20, 16 << 20);
-    private static final String DIRECTORY_PREFIX = "keylane-savepoint-"; private static final int PAGE_BYTES = 1 << 20;
+    private static final String DIRECTORY_PREFIX = "keylane-savepoint-";
+    private static final int PAGE_BYTES = 1 << 20;
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     interface RunWriter {
@@ -45,29 +46,37 @@ final class TemporaryStore implements Closeable {
     }
 
     private final Path directory;
-    private final SavepointLock lock; private final StateStore store;
+    private final SavepointLock lock;
+    private final StateStore store;
 
     /** Deletes {@code directory} when it is closed. */
-    TemporaryStore(Path directory) throws IOException { this.directory = directory; PrivateFiles.createDirectory(directory); lock = SavepointLock.lockForWriting(directory, SavepointLock.DEFAULT_TIMEOUT);
+    TemporaryStore(Path directory) throws IOException {
+        this.directory = directory;
+        PrivateFiles.createDirectory(directory);
+        lock = SavepointLock.lockForWriting(directory, SavepointLock.DEFAULT_TIMEOUT);
         store = StateStores.open(directory, MEMORY, new SecureRandom().nextLong(), new CompositeMeterRegistry());
     }
 
-    static Path createLocalDirectory() throws IOException { return createDirectory(Path.of(System.getProperty("java.io.tmpdir"))); }
+    static Path createLocalDirectory() throws IOException {
+        return createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
+    }
 
-/** First deletes the stores that killed commands have left in {@code parent}, because they hold unencrypted and erased entries. */
-static Path createDirectory(Path parent) throws IOException {
- for (Path earlier : TransferGroup.listFiles(parent, DIRECTORY_PREFIX)) {
-  if (Files.isDirectory(earlier, LinkOption.NOFOLLOW_LINKS) && Files.isWritable(earlier.resolve(SavepointLock.FILE_NAME))) {
-   try (var unused = SavepointLock.lockForWriting(earlier, Duration.ZERO)) { PrivateFiles.deleteRecursively(earlier); }
-   catch (StartupException | NoSuchFileException inUseOrDeleted) {
-    // Its command deletes it.
-   }
-  }
- }
- return Files.createTempDirectory(parent, DIRECTORY_PREFIX);
-}
+    /** First deletes the stores that killed commands have left in {@code parent}, because they hold unencrypted and erased entries. */
+    static Path createDirectory(Path parent) throws IOException {
+        for (Path earlier : TransferGroup.listFiles(parent, DIRECTORY_PREFIX)) {
+            if (Files.isDirectory(earlier, LinkOption.NOFOLLOW_LINKS)
+                    && Files.isWritable(earlier.resolve(SavepointLock.FILE_NAME))) {
+                try (var unused = SavepointLock.lockForWriting(earlier, Duration.ZERO)) {
+                    PrivateFiles.deleteRecursively(earlier);
+                } catch (StartupException | NoSuchFileException inUseOrDeleted) {
+                    // Its command deletes it.
+                }
+            }
+        }
+        return Files.createTempDirectory(parent, DIRECTORY_PREFIX);
+    }
 
-int getFormatVersion() {
+    int getFormatVersion() {
         return store.getRunFormat().version();
     }
 
@@ -130,7 +139,8 @@ int getFormatVersion() {
 
     @Override
     public void close() throws IOException {
-        try (lock) { store.close();
+        try (lock) {
+            store.close();
         } finally {
             PrivateFiles.deleteRecursively(directory);
         }

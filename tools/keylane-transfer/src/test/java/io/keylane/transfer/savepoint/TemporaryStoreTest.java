@@ -1,11 +1,13 @@
 package io.keylane.transfer.savepoint;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class TemporaryStoreTest {
     @Test
     void deletesStoreOfKilledCommandButNotOfRunningOne(@TempDir Path parent) throws IOException {
