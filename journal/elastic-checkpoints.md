@@ -90,3 +90,5 @@ While a logged record fails the job, no consistent state exists. An export or sa
 
 1. Measure CPU time against `aligned` on an idle machine, and the leader with `CoordinatorBenchmark`. Each partial checkpoint repeats all offsets and cursors.
 2. Run 50,000 new simulation seeds, `keylane chaos` for 30 minutes and with all cases, and recorded histories with power losses and backups.
+3. Keep a slow key from stalling the job. If one appears at full speed on two workers, offsets and output stop for over 4 s, which `SlowKeyScenarioTest` does not permit. The cause is not determined.
+4. Let `keylane state get` read a job whose replay fails.
