@@ -39,3 +39,11 @@ Dropping an idle partition from the minimum is not enough. If all partitions bec
 the watermark stays at that partition's, and the last windows never fire. Idle watermarks are therefore encoded above all
 active ones and in reverse order, so the exchange's plain minimum yields the latest. A second field in each message would
 have been cleaner, and would have cost every job.
+
+## Panes and session timers
+
+A `MergeableFunction` over more than eight slides now adds each record to one pane, and merges them as a queue of two stacks. Rolling state would have needed less
+code, but it expires by TTL, and a window's allowed lateness may change.
+
+While the watermark trails, most session timers belong to an earlier session, and each needed a scan. Their tags now have the session's start. Before that, 3 million payments of 200,000 cards cost
+67 us each in sessions and 28 us in tumbling windows (`benchmarks/features`, single profiled runs on shared cores).

@@ -34,8 +34,8 @@ class BackfillIT extends FraudClusterFixture {
 
     private final Random random = new Random(1);
 
-    /** A payment follows every 7 minutes. The last two only advance the watermark of their partitions. */
-    private final List<Payment> payments = LongStream.range(0, PAYMENT_COUNT + 2)
+    /** A payment follows every 7 minutes. The last one only advances the watermark, once all partitions are idle. */
+    private final List<Payment> payments = LongStream.range(0, PAYMENT_COUNT + 1)
             .mapToObj(id -> new Payment(
                     id,
                     "card-" + random.nextInt(id < 10_000 ? 20 : 10),

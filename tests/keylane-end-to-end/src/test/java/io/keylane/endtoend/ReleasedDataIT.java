@@ -178,14 +178,17 @@ class ReleasedDataIT extends AccountClusterFixture {
 
     /**
      * A session's timer moves to the session's end only when it becomes due, so its time depends on when watermarks
-     * arrive. It is one gap after one of its key's records, and above the final watermark.
+     * arrive. It is one gap after one of its key's records, and above the final watermark. Since release 0.4.0, its
+     * tag is the session's start.
      */
     private static void checkSessionTimers(String export) {
         long watermark = FixtureJob.getEventTime(END_OFFSET - 1) - 1;
         List<String> pendingTimers = LongStream.range(0, END_OFFSET)
                 .filter(number -> getSessionEnd(number) > watermark)
-                .mapToObj(number -> "{\"operator\":\"sessions\",\"key\":\"%s\",\"timer\":%d,\"tag\":\"\"}"
-                        .formatted(FixtureJob.selectKey(number), getSessionEnd(number)))
+                .boxed()
+                .flatMap(number -> Stream.of("", "@" + findSessionStart(number))
+                        .map(tag -> "{\"operator\":\"sessions\",\"key\":\"%s\",\"timer\":%d,\"tag\":\"%s\"}"
+                                .formatted(FixtureJob.selectKey(number), getSessionEnd(number), tag)))
                 .toList();
         assertThat(export.lines().skip(1).filter(line -> !removeSessionTimerTime(line)
                         .equals(line)))
@@ -193,12 +196,22 @@ class ReleasedDataIT extends AccountClusterFixture {
                 .isSubsetOf(pendingTimers);
     }
 
+    private static long findSessionStart(long lastNumber) {
+        long startMillis = FixtureJob.getEventTime(lastNumber);
+        for (long number = lastNumber; number >= 0 && getSessionEnd(number) >= startMillis; number--) {
+            if (FixtureJob.selectKey(number).equals(FixtureJob.selectKey(lastNumber))) {
+                startMillis = FixtureJob.getEventTime(number);
+            }
+        }
+        return startMillis;
+    }
+
     private static long getSessionEnd(long lastNumber) {
         return FixtureJob.getEventTime(lastNumber) + FixtureJob.SESSION_GAP_MILLIS;
     }
 
     private static String removeSessionTimerTime(String line) {
-        return line.replaceFirst("(\"sessions\".*\"timer\":)\\d+", "$1");
+        return line.replaceFirst("(\"sessions\".*\"timer\":)\\d+(,\"tag\":\")(@\\d+)?", "$1$2");
     }
 
     private List<String> readFileOutput() {
