@@ -86,6 +86,17 @@ One of about 30,000 seeds starved a replay: storage refused to read outboxes whi
 
 While a logged record fails the job, no consistent state exists. An export or savepoint is then refused until the record is skipped or the job is corrected.
 
+## Checks at `da12b065` and `a3cd22cf`
+
+With `elastic` forced, on an overloaded machine:
+
+| Check | Result |
+|---|---|
+| 30,000 new simulation seeds | No wrong result. One starved replay, as above. Several crashed workers: in the two that were traced, a warm-up took the read responses of its predecessor. Its client id is now masked. |
+| Scripts for histories, power losses and backups | 28 of 29 pass. power-7 is incomplete, as with `aligned`. |
+| `keylane chaos` with TLS, seed 1625134224 | Failed after 6 of 30 minutes: the rebuild of a wiped storage node did not end. |
+| 24 of the 41 chaos cases, with 3 workers | `killed_worker`, `slow_key_backlog`, `large_values` and `rebooted_storage_node` missed their gaps, and the second also declined checkpoints. `export_during_restart` fails in both modes. |
+
 ## Before `auto` may select it
 
 1. Measure CPU time against `aligned` on an idle machine, and the leader with `CoordinatorBenchmark`. Each partial checkpoint repeats all offsets and cursors.

@@ -268,3 +268,18 @@ of the p99 unused on one machine. It was not raised, because that also lengthens
 
 `hot-card --rate 125000` at `f5f59768`, with 3 million cards on an idle 32-core machine, seed 349336577, one verified run: p50 115, p99 170 and p99.9 185 ms;
 49,056 events per CPU-second; a watermark p99 of at most 1,000 ms.
+
+## After the second pass over the record path
+
+`headline` and `flink-local/backlog` with 2 million cards and 12 million events, alternately on an idle machine with 32 cores, with fresh seeds and sampled verification. Flink has the job's new JSON codec.
+
+| Three runs each | 0.3.0 | `150232c0` | Flink |
+|---|---|---|---|
+| Events per CPU-second | 33,945, 34,870, 38,580 | 39,859, 41,179, 40,816 | 26,989, 31,198, 26,230 |
+| Workers | 64,997, 64,440, 71,182 | 76,168, 80,413, 79,704 | |
+| Storage nodes | 78,636, 84,382, 93,225 | 93,871, 95,233, 93,642 | |
+| p99, ms | 193, 185, 185 | 182, 172, 180 | |
+| Remote reads per event | 1.85 | 1.43 | |
+
+The median rose by 17%, and is 1.31 times Flink's best run; the target is 2.5. The changes were not separated in this series.
+An event still costs 12.5 us on the workers and 10.7 on the storage nodes. Local changes gained about 10% in each role, where the plan assumed 50%.
