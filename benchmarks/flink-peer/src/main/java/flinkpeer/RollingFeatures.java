@@ -1,15 +1,15 @@
 package flinkpeer;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.Configuration;
@@ -22,15 +22,26 @@ import org.apache.flink.types.Row;
 
 /** The mode "rolling" of {@code benchmarks/features}, with OVER windows. Arguments: rocksdb|hashmap INPUT OUTPUT_DIRECTORY DATA_DIRECTORY TASK_COUNT. */
 public final class RollingFeatures {
-    record InputLine(long id, String card, String merchant, long amount, boolean declined, boolean foreign, long time) {}
+    record InputLine(
+            long id, String card, String merchant, long amount, boolean declined, boolean foreign, long time) {}
 
     private static final ObjectReader PAYMENTS = new ObjectMapper().readerFor(InputLine.class);
 
     /** A range includes both of its ends. */
-    private static final List<String> RANGES = List.of("0 00:04:59.999", "0 00:59:59.999", "0 23:59:59.999", "29 23:59:59.999");
+    private static final List<String> RANGES =
+            List.of("0 00:04:59.999", "0 00:59:59.999", "0 23:59:59.999", "29 23:59:59.999");
 
-    private static final List<String> FEATURES = List.of("COUNT(*)", "SUM(amount)", "MIN(amount)", "MAX(amount)", "AVG(CAST(amount AS DOUBLE))", "VAR_POP(CAST(amount AS DOUBLE))",
-            "SUM(IF(is_foreign, 1, 0))", "SUM(IF(is_foreign, amount, 0))", "SUM(IF(declined, 1, 0))", "COUNT(DISTINCT merchant)");
+    private static final List<String> FEATURES = List.of(
+            "COUNT(*)",
+            "SUM(amount)",
+            "MIN(amount)",
+            "MAX(amount)",
+            "AVG(CAST(amount AS DOUBLE))",
+            "VAR_POP(CAST(amount AS DOUBLE))",
+            "SUM(IF(is_foreign, 1, 0))",
+            "SUM(IF(is_foreign, amount, 0))",
+            "SUM(IF(declined, 1, 0))",
+            "COUNT(DISTINCT merchant)");
 
     private RollingFeatures() {}
 
@@ -39,21 +50,49 @@ public final class RollingFeatures {
         Main.loadProperties("/common.properties", values);
         Main.loadProperties("/local.properties", values);
         values.put("state.backend.type", arguments[0]);
-        values.put("execution.checkpointing.dir", Path.of(arguments[3], "checkpoints").toUri().toString());
-        values.put("io.tmp.dirs", Files.createDirectories(Path.of(arguments[3], "tmp")).toString());
+        values.put(
+                "execution.checkpointing.dir",
+                Path.of(arguments[3], "checkpoints").toUri().toString());
+        values.put(
+                "io.tmp.dirs",
+                Files.createDirectories(Path.of(arguments[3], "tmp")).toString());
         values.put("parallelism.default", arguments[4]);
         var environment = StreamExecutionEnvironment.createLocalEnvironment(Configuration.fromMap(values));
         var tables = StreamTableEnvironment.create(environment);
-        var source = FileSource.forRecordStreamFormat(new TextLineInputFormat(), new org.apache.flink.core.fs.Path(arguments[1])).build();
-        var payments = environment.fromSource(source, WatermarkStrategy.noWatermarks(), "payments")
+        var source = FileSource.forRecordStreamFormat(
+                        new TextLineInputFormat(), new org.apache.flink.core.fs.Path(arguments[1]))
+                .build();
+        var payments = environment
+                .fromSource(source, WatermarkStrategy.noWatermarks(), "payments")
                 .setParallelism(1)
-                .map(RollingFeatures::parsePayment, Types.ROW_NAMED(new String[] {"id", "card", "merchant", "amount", "declined", "is_foreign", "millis"},
-                        Types.LONG, Types.STRING, Types.STRING, Types.LONG, Types.BOOLEAN, Types.BOOLEAN, Types.LONG))
+                .map(
+                        RollingFeatures::parsePayment,
+                        Types.ROW_NAMED(
+                                new String[] {"id", "card", "merchant", "amount", "declined", "is_foreign", "millis"},
+                                Types.LONG,
+                                Types.STRING,
+                                Types.STRING,
+                                Types.LONG,
+                                Types.BOOLEAN,
+                                Types.BOOLEAN,
+                                Types.LONG))
                 .setParallelism(1);
-        tables.createTemporaryView("payments", payments, Schema.newBuilder().columnByExpression("event_time", "TO_TIMESTAMP_LTZ(millis, 3)").watermark("event_time", "event_time - INTERVAL '1' SECOND").build());
+        tables.createTemporaryView(
+                "payments",
+                payments,
+                Schema.newBuilder()
+                        .columnByExpression("event_time", "TO_TIMESTAMP_LTZ(millis, 3)")
+                        .watermark("event_time", "event_time - INTERVAL '1' SECOND")
+                        .build());
         List<String> lines = new ArrayList<>();
         try (var rows = tables.executeSql(createQuery()).collect()) {
-            rows.forEachRemaining(row -> lines.add("{\"card\":\"%s\",\"id\":%s,\"values\":%s}".formatted(row.getField(0), row.getField(1), IntStream.range(2, row.getArity()).mapToObj(row::getField).toList())));
+            rows.forEachRemaining(row -> lines.add("{\"card\":\"%s\",\"id\":%s,\"values\":%s}"
+                    .formatted(
+                            row.getField(0),
+                            row.getField(1),
+                            IntStream.range(2, row.getArity())
+                                    .mapToObj(row::getField)
+                                    .toList())));
         }
         Files.write(Files.createDirectories(Path.of(arguments[2])).resolve("part.jsonl"), lines);
     }
@@ -68,13 +107,16 @@ public final class RollingFeatures {
                 columns.append(", %s OVER w AS f%d".formatted(feature, names.size()));
                 names.add("f" + names.size());
             }
-            query = "(SELECT *%s FROM %s WINDOW w AS (PARTITION BY card ORDER BY event_time RANGE BETWEEN INTERVAL '%s' DAY TO SECOND(3) PRECEDING AND CURRENT ROW))".formatted(columns, query, range);
+            query =
+                    "(SELECT *%s FROM %s WINDOW w AS (PARTITION BY card ORDER BY event_time RANGE BETWEEN INTERVAL '%s' DAY TO SECOND(3) PRECEDING AND CURRENT ROW))"
+                            .formatted(columns, query, range);
         }
         return "SELECT card, id, %s FROM %s WHERE MOD(id, 1000) = 0".formatted(String.join(", ", names), query);
     }
 
     private static Row parsePayment(String text) throws IOException {
         InputLine line = PAYMENTS.readValue(text);
-        return Row.of(line.id(), line.card(), line.merchant(), line.amount(), line.declined(), line.foreign(), line.time());
+        return Row.of(
+                line.id(), line.card(), line.merchant(), line.amount(), line.declined(), line.foreign(), line.time());
     }
 }
