@@ -95,7 +95,7 @@ With `elastic` forced, on an overloaded machine:
 | 30,000 new simulation seeds | No wrong result. One starved replay, as above. Several crashed workers: in the two that were traced, a warm-up took the read responses of its predecessor. Its client id is now masked. |
 | Scripts for histories, power losses and backups | 28 of 29 pass. power-7 is incomplete, as with `aligned`. |
 | `keylane chaos` with TLS, seed 1625134224 | Failed after 6 of 30 minutes: the rebuild of a wiped storage node did not end. |
-| 24 of the 41 chaos cases, with 3 workers | `killed_worker`, `slow_key_backlog`, `large_values` and `rebooted_storage_node` missed their gaps, and the second also declined checkpoints. `export_during_restart` fails in both modes. |
+| 24 of the 41 chaos cases, with 3 workers | `killed_worker`, `slow_key_backlog`, `large_values` and `rebooted_storage_node` missed their gaps, and the second also declined checkpoints. `export_during_restart` fails in both modes. `wiped_storage_node` had the same endless rebuild; it passed once after `e3f89e3f`, on a quieter machine. |
 
 ## Before `auto` may select it
 
