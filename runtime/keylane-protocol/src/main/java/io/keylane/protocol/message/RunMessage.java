@@ -1,6 +1,7 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.tagged.FieldNumber;
 import java.util.List;
 
 /**
@@ -29,7 +30,11 @@ public sealed interface RunMessage extends Message {
      *
      * @param boundaries the checkpoints that delimit the requester's runs, newest first
      */
-    record RunQuery(long shard, List<CheckpointId> boundaries, long runId, int partIndex) {
+    record RunQuery(
+            long shard,
+            List<CheckpointId> boundaries,
+            @FieldNumber(4) long runId,
+            int partIndex) {
         public static RunQuery createForParts(long shard, long runId, int partIndex) {
             return new RunQuery(shard, List.of(), runId, partIndex);
         }
