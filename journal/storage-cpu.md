@@ -149,3 +149,28 @@ Not built, with estimates from the profile:
 
 - One complete hash table with values per shard and state, updated by flushes. It would also skip the filters, and save about 1 us while the state fits in memory.
 - No memtable index on replicas that get only hedges, which would scan 16-bit tags instead: 0.3 us.
+
+## Profile with elastic checkpoints
+
+One verified run on three saturated cores, with a p99 of 1.5 s. The storage nodes took 15.7 us per event, and the coordinators 3.5.
+The shares are of async-profiler's CPU samples over 22 s, from 18 s after the first read. They include almost no merges.
+
+```sh
+benchmarks/run headline --sampled --rate 70000 --seconds 45 --workload-set cards=500000 \
+  --set storage.cache=160MiB --set checkpoint.mode=elastic
+```
+
+| Storage threads | Share | Largest parts, as shares of the whole |
+|---|---|---|
+| C2 compiler | 51% | |
+| Main loop | 25% | Staging 5.2%, socket writes 2.3%, directives 1.9%, message decoding 1.9% |
+| Apply | 7.8% | Growing the memtable index 0.9% |
+| Flush | 4.1% | |
+| Log | 3.4% | |
+| Readers | 2.6% | |
+| Coordinator backup | 1.8% | |
+
+**At this rate, compilation takes half of a storage node's CPU time in seconds 18 to 40**: 11 s on the three nodes. No control run shows whether attaching the profiler added to that.
+Higher `Tier4InvocationThreshold`, `Tier4CompileThreshold` and `Tier4BackEdgeThreshold` values are not measured yet. They could only reduce the cost of the warm-up.
+
+The coordinators used 0.28 cores, half of it on their main loops. Planning an unchanged placement took about 3% of their time.
