@@ -42,6 +42,12 @@ class ServiceResponseTest {
             @JsonDeserialize(using = SubtreeDeserializer.class)
             Schema subtree,
 
+            @JsonDeserialize(using = UndeclaredSubtreeDeserializer.class)
+            Schema contextSubtree,
+
+            @JsonDeserialize(using = UndeclaredSubtreeDeserializer.class)
+            Schema codecSubtree,
+
             @JsonDeserialize(using = NameDeserializer.class) String name,
             TypedSchema typed,
             Account account,
@@ -120,6 +126,15 @@ class ServiceResponseTest {
         }
     }
 
+    static final class UndeclaredSubtreeDeserializer extends JsonDeserializer<Schema> {
+        @Override
+        public Schema deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            return parser.currentName().equals("contextSubtree")
+                    ? context.readTreeAsValue(context.readTree(parser), Schema.class)
+                    : parser.getCodec().treeToValue(parser.readValueAsTree(), Schema.class);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"treeToValue", "reader", "traverse", "context", "defaultImpl", "buffered"})
     void keepsRecordIfResponseCannotBeBound(String binding) {
@@ -176,6 +191,11 @@ class ServiceResponseTest {
             byte[] json = "{\"%s\":%s}".formatted(field, schema).getBytes(UTF_8);
 
             assertThatThrownBy(() -> FORMAT.fromBytes(json)).as(field).isInstanceOf(MalformedBytesException.class);
+        }
+        for (String field : new String[] {"contextSubtree", "codecSubtree"}) {
+            byte[] json = "{\"%s\":%s}".formatted(field, schema).getBytes(UTF_8);
+
+            assertThatThrownBy(() -> FORMAT.fromBytes(json)).as(field).isInstanceOf(CodecException.class);
         }
     }
 }
