@@ -23,6 +23,9 @@ public final class RestartChecker {
     private boolean mayRebalance;
     private int attemptCountAfterFaults;
 
+    /** Whether any attempt was a continuation, which requires local recovery. */
+    private boolean hasMovedLane;
+
     /** Permits one further rollback by flow control. */
     public void recordBurst() {
         burstCount++;
@@ -35,6 +38,7 @@ public final class RestartChecker {
     }
 
     void checkRevision(JobRecord revision) {
+        hasMovedLane |= revision.attempt().isContinuation();
         checkFailure(revision);
         if (haveFaultsEnded
                 && previous != null
@@ -64,7 +68,7 @@ public final class RestartChecker {
         boolean isExpected = isOverload
                 ? burstCount > 0 && overloadedAttempts.size() <= burstCount
                 : failure.message().contains(PromiseChecker.INJECTED_FAULT_MARKER)
-                        || failure.message().contains("uncommitted records of a moved worker");
+                        || (hasMovedLane && failure.message().contains("uncommitted records of a moved worker"));
         if (failure.isFatal() || !isExpected) {
             throw new PromiseViolation(
                     P5, "The job is %s: %s", revision.storedLifecycle().phase(), failure);
