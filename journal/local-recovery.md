@@ -42,9 +42,11 @@ The verdict against the first option was a wrong guess. A worker retains its unc
 
 `LocalRecoveryPlantedBugTest` has a mistake for each simplification of the model. Those of rules 2 and 3 are adapted to the built protocol.
 
+The history first listed a continuation as a new attempt. That broke the takeover rule, because its first checkpoint precedes the output of the logged records.
+It now lists it under the continued attempt. A move lists no declined checkpoints, which would have the same attempt and epoch as the next completed ones.
+
 ## Before it may be the default
 
 1. Measure `lost-worker` on an idle machine, and run the long fault tests.
 2. Divide a lane among several hosts. A host that lags for 30 s now causes a handover of all workers, as does a worker that is added or leaves.
-3. List a continuation under the attempt that it continues. Its first checkpoint precedes the output of the logged records, which breaks the takeover rule for listed attempts.
-4. Limit a guest's open epochs by its own commit, and count its buffers in the host's heap.
+3. Limit a guest's open epochs by its own commit, and count its buffers in the host's heap.

@@ -28,7 +28,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -252,13 +251,6 @@ class ElasticScenarioTest extends Scenario {
         stallFirstWorker();
         cluster.getWorkers().forEach(Host::kill);
         cluster.getSimulation().runFor(Duration.ofSeconds(5));
-    }
-
-    private List<CheckpointSummary> listCheckpoints(@Nullable HistoryPosition after) {
-        var response = cluster.callLeader(
-                leader -> CompletableFuture.completedFuture(leader.listCheckpoints(null, after, Integer.MAX_VALUE)));
-        cluster.getSimulation().runUntil(response::isDone, Duration.ofSeconds(1));
-        return response.join().checkpoints();
     }
 
     private List<Long> listOffsets() {

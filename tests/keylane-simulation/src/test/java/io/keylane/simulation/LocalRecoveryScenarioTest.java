@@ -2,6 +2,8 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -154,6 +156,11 @@ class LocalRecoveryScenarioTest extends Scenario {
         cluster.waitUntilCaughtUp();
         assertThat(cluster.getChecker().getMoveCount()).isEqualTo(moveCount);
         assertThat(getAttempt()).isEqualTo(firstAttempt + moveCount);
+
+        var history = listCheckpoints(HistoryPosition.parseIdentifier(firstAttempt + "-0"));
+        assertThat(history).extracting(CheckpointSummary::attempt).containsOnly(firstAttempt);
+        assertThat(history).extracting(CheckpointSummary::epoch).isSorted().doesNotHaveDuplicates();
+        assertThat(history.get(history.size() - 1).identifier()).startsWith(getAttempt() + "-");
     }
 
     private void assertOutputContinuesUntil(BooleanSupplier condition) {

@@ -2,7 +2,9 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.testing.SimulatedCluster;
@@ -13,8 +15,10 @@ import io.keylane.simulation.cluster.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of scripted tests. The cluster checks the promises during each step, so a script need not repeat them. */
 abstract class Scenario {
@@ -87,5 +91,12 @@ abstract class Scenario {
 
     final StatusResponse getStatus() {
         return cluster.findLeader().orElseThrow().getStatus();
+    }
+
+    protected List<CheckpointSummary> listCheckpoints(@Nullable HistoryPosition after) {
+        var response = cluster.callLeader(
+                leader -> CompletableFuture.completedFuture(leader.listCheckpoints(null, after, Integer.MAX_VALUE)));
+        cluster.getSimulation().runUntil(response::isDone, Duration.ofSeconds(1));
+        return response.join().checkpoints();
     }
 }

@@ -128,8 +128,10 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
         });
         figures.put(Metric.COMPLETED_CHECKPOINTS, (double) durations.size());
         figures.put(Metric.DECLINED_CHECKPOINTS, (double) checkpoints.size() - durations.size());
-        int lastAttempt =
-                checkpoints.stream().mapToInt(CheckpointSummary::attempt).max().orElse(initialAttempt);
+        int lastAttempt = checkpoints.stream()
+                .mapToInt(checkpoint -> Integer.parseInt(checkpoint.identifier().split("-", 2)[0]))
+                .max()
+                .orElse(initialAttempt);
         figures.put(Metric.ATTEMPT_CHANGES, (double) lastAttempt - initialAttempt);
         return figures;
     }

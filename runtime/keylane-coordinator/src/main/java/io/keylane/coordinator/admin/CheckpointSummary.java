@@ -6,6 +6,7 @@ import java.util.List;
  * The outcome of one checkpoint.
  *
  * @param identifier {@code attempt-epoch}, or {@code attempt-epoch.number} for a partial checkpoint of an elastic attempt
+ * @param attempt that of {@code identifier}; in the history, the last attempt that has started all workers
  * @param epoch orders the checkpoints of an attempt: it counts the triggered epochs and the partial checkpoints
  * @param triggerEpochMillis the leader's wall-clock time at the trigger; a lower bound if a former leader triggered it
  * @param completionEpochMillis for a completed checkpoint, the leader's wall-clock time when it proposed the commit,

@@ -124,7 +124,9 @@ final class JobMonitors {
             }
         }
         return new CheckpointsResponse(
-                jobName, checkpoints.stream().map(Responses::describeCheckpoint).toList(), phasesByIdentifier);
+                jobName,
+                checkpoints.stream().map(Responses::describeHistoryEntry).toList(),
+                phasesByIdentifier);
     }
 
     void updateProgress(JobController controller) {

@@ -10,9 +10,19 @@ final class Responses {
     private Responses() {}
 
     static CheckpointSummary describeCheckpoint(StoredCheckpoint checkpoint) {
+        return describeCheckpoint(checkpoint, checkpoint.attempt());
+    }
+
+    /** Lists a continuation's checkpoint under the continued attempt, because a move neither restarts the job nor waits for its output. */
+    static CheckpointSummary describeHistoryEntry(StoredCheckpoint checkpoint) {
+        return describeCheckpoint(
+                checkpoint, checkpoint.continuedAttempt() == 0 ? checkpoint.attempt() : checkpoint.continuedAttempt());
+    }
+
+    private static CheckpointSummary describeCheckpoint(StoredCheckpoint checkpoint, int attempt) {
         return new CheckpointSummary(
                 checkpoint.identifier(),
-                checkpoint.attempt(),
+                attempt,
                 checkpoint.epoch() + checkpoint.epochOffset(),
                 switch (checkpoint.outcome()) {
                     case COMPLETED -> CheckpointSummary.Outcome.COMPLETED;

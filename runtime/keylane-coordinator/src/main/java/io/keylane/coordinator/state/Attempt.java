@@ -139,6 +139,11 @@ public record Attempt(
         return lanes != null && lanes.movedAcknowledgment() != null;
     }
 
+    /** Returns the last attempt that has started all lanes, or 0 unless this is a continuation. */
+    public int getContinuedAttempt() {
+        return lanes != null && isContinuation() ? lanes.firstAttempt() : 0;
+    }
+
     public boolean isGuest(int workerIndex) {
         return lanes != null && lanes.getLane(workerIndex).isGuest();
     }

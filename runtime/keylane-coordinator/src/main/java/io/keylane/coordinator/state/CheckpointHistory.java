@@ -46,12 +46,16 @@ public final class CheckpointHistory {
 
     void recordUpdate(Change.JobUpdate update, JobRecord previous, JobRecord updated) {
         incidents = incidents.applyChange(update, updated.attempt());
-        update.declined().forEach(this::addSummary);
+        // Open epochs survive a move, and the continuation's checkpoints take their numbers in the history.
+        if (!(update instanceof Change.StartAttempt start && start.attempt().isContinuation())) {
+            update.declined().forEach(this::addSummary);
+        }
         if (update instanceof CompleteCheckpoint completion && !completion.isReplayStep()) {
             addSummary(summarizeCompletion(
                     completion,
                     updated.recoveryPoint().epochOffset(),
-                    completion.checkpoint().equals(previous.getCompleted())));
+                    completion.checkpoint().equals(previous.getCompleted()),
+                    updated.attempt().getContinuedAttempt()));
         }
     }
 
@@ -64,7 +68,7 @@ public final class CheckpointHistory {
     }
 
     private static StoredCheckpoint summarizeCompletion(
-            CompleteCheckpoint completion, long epochOffset, boolean isPartial) {
+            CompleteCheckpoint completion, long epochOffset, boolean isPartial, int continuedAttempt) {
         CheckpointId checkpoint = completion.checkpoint();
         return new StoredCheckpoint(
                 new HistoryPosition(checkpoint, isPartial ? checkpoint.epoch() + epochOffset : 0).toString(),
@@ -80,6 +84,7 @@ public final class CheckpointHistory {
                 "",
                 epochOffset,
                 isPartial,
-                !completion.workerEpochs().isEmpty());
+                !completion.workerEpochs().isEmpty(),
+                continuedAttempt);
     }
 }

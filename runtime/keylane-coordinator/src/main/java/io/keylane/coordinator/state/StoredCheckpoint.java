@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param epoch the lowest epoch of any worker
  * @param epochOffset see {@link RecoveryPoint}
+ * @param continuedAttempt the first attempt that {@code attempt} continues, or 0
  */
 public record StoredCheckpoint(
         String identifier,
@@ -21,7 +22,8 @@ public record StoredCheckpoint(
         String declineReason,
         long epochOffset,
         boolean isPartial,
-        boolean isUnaligned) {
+        boolean isUnaligned,
+        int continuedAttempt) {
     HistoryPosition getPosition() {
         return new HistoryPosition(new CheckpointId(attempt, epoch), isPartial ? epoch + epochOffset : 0);
     }
@@ -39,7 +41,8 @@ public record StoredCheckpoint(
                 declineReason,
                 epochOffset,
                 isPartial,
-                isUnaligned);
+                isUnaligned,
+                continuedAttempt);
     }
 
     /** The ordinals are stored. */

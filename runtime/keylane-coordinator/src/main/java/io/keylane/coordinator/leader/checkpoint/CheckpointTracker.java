@@ -441,6 +441,7 @@ public final class CheckpointTracker {
                 reason,
                 job.getEpochOffset(),
                 false,
-                false);
+                false,
+                job.attempt().getContinuedAttempt());
     }
 }
