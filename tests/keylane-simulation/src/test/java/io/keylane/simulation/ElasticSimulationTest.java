@@ -19,4 +19,12 @@ class ElasticSimulationTest {
 
         assertThat(recoveryCount).as("recoveries from unaligned checkpoints").hasPositiveValue();
     }
+
+    /** This seed starved the replay of the exchange logs. */
+    @Test
+    void completesReplayWithoutStarvation() {
+        assertThat(RandomRun.runElasticSeed(1_010_393).getChecker().getUnalignedRecoveryCount())
+                .as("recoveries from unaligned checkpoints")
+                .isPositive();
+    }
 }

@@ -80,11 +80,22 @@ class LoggedRecordScenarioTest {
         logPoisonRecord();
         cluster.simulation.findRunningNode("worker-1").crash();
         cluster.chainedFunction = new Echo();
+        var attempt = cluster.getJobRecord().attempt().number();
 
         cluster.startWorker("worker-0", SETTINGS);
         cluster.runUntil(() -> !cluster.refusals.isEmpty());
 
         assertThat(cluster.refusals.get(0)).contains("need the previous operators and record formats");
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(attempt);
+
+        cluster.chainedFunction = null;
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.runUntil(() -> cluster.getJobRecord().attempt().number() > attempt);
+        CompletableFuture<SkippedRecord> response = cluster.getLeader().skipRecord(null, "input", 0, 2);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(response).isCompleted();
+        assertThat(getOutput()).containsExactly("first", "before", "after");
     }
 
     @Test
@@ -111,11 +122,14 @@ class LoggedRecordScenarioTest {
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(response).isCompleted();
-        assertThat(Stream.of(0, 1).flatMap(stream -> cluster.destination.getRecords(stream).stream()))
-                .containsExactly("first", "before", "after");
+        assertThat(getOutput()).containsExactly("first", "before", "after");
         assertThat(cluster.getJobRecord().recoveryPoint().getRecordCounts())
                 .extracting(RecordCount::describeCount)
                 .containsExactly("1 skipped record in 'input', the last at partition=0, offset=2");
+    }
+
+    private Stream<String> getOutput() {
+        return Stream.of(0, 1).flatMap(stream -> cluster.destination.getRecords(stream).stream());
     }
 
     /** Returns a key of the worker that does not read the partition. Each worker has two tasks. */
