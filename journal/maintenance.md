@@ -60,6 +60,10 @@ at most 16 MiB of keys, so cards with long histories take several.
 The leader drives the purge, so it outlives the command. A savepoint records hashes of the keys, which a restore deletes before its last step. They are encrypted like the runs,
 because card numbers can be guessed from any hash. A test on real processes found that an erasure also removed a key's new state from a savepoint that followed the deletion.
 
+## Kills
+
+`erase rebuild --kills --cards 500000 --rate 10000` passed on six cores, with a longest output gap of 1.5 s. The erasure took 26 s. The rebuild's copy took only 1.6 s, so most kills missed it.
+
 ## Open
 
 - A node that restarts during a purge starts it again, and the command holds all found storage keys in its heap.

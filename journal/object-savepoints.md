@@ -34,6 +34,10 @@ No increment needed a digest. **100 MB/s per node is not shown**: the best runs 
 
 Each run killed the command, a worker, a storage node and the leader, once during a savepoint under load and once during a restore without load. Only the killed command had to be repeated.
 The kills come 2 to 4 s after the command's start, so some precede the transfer; `ObjectStorageIT` kills a node within an upload.
+The benchmark first compared the state only after the last restore, which replaced the results of the other three. It now compares after each, and passed with 4 million cards.
+
+That run had 0.53 GB of runs and 16 cores of a busy machine. Creation took 4.5 to 5.1 s and a restore 8.9 to 9.9 s, which is at most 39 and 60 MB/s per node.
+The command used 6 to 7 CPU-seconds without transferring a run, so fixed costs probably dominate at this size. Measuring the rate needs about ten times the state.
 
 ## What failed
 

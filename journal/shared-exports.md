@@ -27,6 +27,13 @@ An export had one thread and could not resume. An import had one process, and ea
 **Four processes were 1.6 and 2.2 times as fast as one, against a target of 3.5.** Each further process adds 10 to 18 CPU-seconds, probably for its start and compilation. If that stays constant, 3.5 needs
 about 40 GB of JSON for the export and 17 GB for the conversion. Neither was run.
 
+A later run with 0.97 GB of JSON, on four cores that the cluster also used, agrees: 21.4 and 12.9 s for the export, and 51.6 and 22.4 s for the conversion. Each further process added 9 to 10 CPU-seconds.
+
+## Kills
+
+The benchmark kills an export and a conversion, and resumes both. It then imports their runs four times, with a kill of the command, a worker, a storage node and the leader, and compares the state after each.
+With 1.5 million cards and no input, the state was always unchanged. The kills come 2 to 4 s after the command's start, so some may precede the transfer.
+
 ## Open risks
 
 - One thread handles a key group or a file, so the hot card's key group bounds the time.
