@@ -19,7 +19,7 @@ final class Proxies {
             "runOutputStep",
             "removeRange",
             "setDeadLetterInput",
-            "getExpiryWatermark");
+            "getMaxMissedEventTime", "getExpiryWatermark");
 
     private Proxies() {}
 
