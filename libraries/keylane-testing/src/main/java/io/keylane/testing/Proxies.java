@@ -19,7 +19,7 @@ final class Proxies {
             "runOutputStep",
             "removeRange",
             "setDeadLetterInput",
-            "getMaxMissedEventTime", "getExpiryWatermark");
+            "getExpiryWatermark");
 
     private Proxies() {}
 

@@ -2,7 +2,6 @@ package io.keylane.protocol;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -35,11 +34,6 @@ public record JobWatermarks(List<SourcePosition> positions, long[] keyGroupWater
                         .toList(),
                 keyGroupWatermarks,
                 eventTime);
-    }
-
-    /** Returns the highest watermark of any partition before its end, or {@link Long#MIN_VALUE} if none has had one. */
-    public long computeMaxSourceWatermark() {
-        return positions.stream().mapToLong(position -> position.hasEnded() ? Objects.requireNonNullElse(position.finalWatermark(), Long.MIN_VALUE) : position.watermark()).reduce(Long.MIN_VALUE, Math::max);
     }
 
     /** Returns watermarks of which none exceeds {@code maxWatermark} minus its operator's input delay in {@code catalog}. */

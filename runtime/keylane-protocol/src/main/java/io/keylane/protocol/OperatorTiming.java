@@ -17,13 +17,8 @@ import java.util.TreeMap;
  * @param dependsOnTime whether its function handles timers or declares an output delay
  * @param predecessors the keyed operators whose output reaches it, each with the longest sum of the output delays on a
  *     path, in milliseconds
- * @param maxOutOfOrdernessMillis the highest of the job's sources; 0 if release 0.3.0 stored the timing
  */
-public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors, long maxOutOfOrdernessMillis) {
-    public OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors) {
-        this(inputDelayMillis, dependsOnTime, predecessors, 0);
-    }
-
+public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors) {
     static OperatorTiming describeOperator(JobGraph graph, GraphNode operator, KeyedFunction<?, ?, ?> function) {
         long inputDelayMillis = 0;
         for (int keyedDepth = 1; keyedDepth < operator.keyedDepth(); keyedDepth++) {
@@ -32,7 +27,7 @@ public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<S
         return new OperatorTiming(
                 inputDelayMillis,
                 function.getOutputDelayMillis() > 0 || handlesTimers(function),
-                findPredecessors(graph, operator), graph.getNodes().stream().mapToLong(node -> node.operation() instanceof Operation.EventTime<?> eventTime ? eventTime.maxOutOfOrdernessMillis() : 0).reduce(0, Math::max));
+                findPredecessors(graph, operator));
     }
 
     private static boolean handlesTimers(KeyedFunction<?, ?, ?> function) {

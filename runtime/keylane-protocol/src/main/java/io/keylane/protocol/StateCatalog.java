@@ -169,37 +169,11 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                         declared.withKeyFormats(
                                         mergeKeyFormats(stored, declared, StateSchema::keyFormat),
                                         mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat))
-                                .continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator())).withMissedInput(stored.missedInput()));
+                                .continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator())));
                 newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
             }
         }
         return new StateCatalog(List.copyOf(newSchemas), List.copyOf(newFormats), StorageKeys.LAYOUT_VERSION);
-    }
-
-    /**
-     * Returns this catalog with a {@link MissedInput} for each state that {@code previous} does not declare.
-     *
-     * @param sourceWatermark the highest of any partition; it also limits earlier entries, since a command may have lowered it
-     */
-    public StateCatalog recordMissedInput(StateCatalog previous, long sourceWatermark) {
-        if (sourceWatermark == Long.MIN_VALUE) {
-            return this;
-        }
-        MissedInput current = new MissedInput(sourceWatermark, Math.max(computeMaxOutOfOrderness(), previous.computeMaxOutOfOrderness()));
-        List<StateSchema> previousStates = selectStates(previous.schemas);
-        List<StateSchema> newSchemas = new ArrayList<>(schemas);
-        newSchemas.replaceAll(schema -> {
-            MissedInput stored = schema.missedInput();
-            if (!schema.isRemoved() && findStateId(previousStates, schema.operator(), schema.state()) < 0) {
-                return schema.withMissedInput(current);
-            }
-            return stored == null || stored.watermark() <= sourceWatermark ? schema : schema.withMissedInput(new MissedInput(sourceWatermark, stored.maxOutOfOrdernessMillis()));
-        });
-        return new StateCatalog(List.copyOf(newSchemas), valueFormats, layoutVersion);
-    }
-
-    private long computeMaxOutOfOrderness() {
-        return selectStates(schemas).stream().map(StateSchema::timing).mapToLong(timing -> timing == null ? 0 : timing.maxOutOfOrdernessMillis()).reduce(0, Math::max);
     }
 
     private List<String> extendHistory(int stateId, String declaredFormat) {

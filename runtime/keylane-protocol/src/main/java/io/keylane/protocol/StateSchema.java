@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  *     confirmation that the source, operator or state named by {@code operator} may be missing
  * @param timing only for {@link Kind#TIMERS}; null if release 0.2.0 or earlier stored the schema
  * @param ttlChanges null in a declaration, and unless the TTL has changed
- * @param missedInput null in a declaration, and if the state has existed since the job's first event time
  */
 public record StateSchema(
         String operator,
@@ -34,8 +33,8 @@ public record StateSchema(
         long ttlMillis,
         boolean isRemoved,
         @Nullable OperatorTiming timing,
-        @Nullable TtlHistory ttlChanges, @Nullable MissedInput missedInput) {
-    /** Creates a schema without {@code ttlChanges} and {@code missedInput}. */
+        @Nullable TtlHistory ttlChanges) {
+    /** Creates a schema without {@code ttlChanges}. */
     public StateSchema(
             String operator,
             String state,
@@ -46,7 +45,7 @@ public record StateSchema(
             long ttlMillis,
             boolean isRemoved,
             @Nullable OperatorTiming timing) {
-        this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, null, null);
+        this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, null);
     }
 
     /** Creates a schema without {@code timing}. */
@@ -131,12 +130,12 @@ public record StateSchema(
                 ttlMillis,
                 isRemoved,
                 timing,
-                ttlChanges, missedInput);
+                ttlChanges);
     }
 
     StateSchema markRemoved() {
         return new StateSchema(
-                operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing, ttlChanges, missedInput);
+                operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing, ttlChanges);
     }
 
     public TtlHistory resolveTtlHistory() {
@@ -166,16 +165,7 @@ public record StateSchema(
                 ttlMillis,
                 isRemoved,
                 timing,
-                history == null ? null : history.lowerWatermarks(watermark), missedInput);
-    }
-
-    StateSchema withMissedInput(@Nullable MissedInput newMissedInput) {
-        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, ttlChanges, newMissedInput);
-    }
-
-    /** Returns what {@code KeyContext.getMaxMissedEventTime} does. */
-    public long computeMaxMissedEventTime() {
-        return missedInput == null ? Long.MIN_VALUE : missedInput.computeMaxEventTime();
+                history == null ? null : history.lowerWatermarks(watermark));
     }
 
     /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */

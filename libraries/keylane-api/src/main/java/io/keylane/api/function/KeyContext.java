@@ -115,11 +115,6 @@ public interface KeyContext<O> extends StateReader, Output<O> {
         return getWatermark();
     }
 
-    /** Returns the highest event time that the sources read before an upgrade added {@code state}, or {@link Long#MIN_VALUE}. */
-    default long getMaxMissedEventTime(State<?> state) {
-        return Long.MIN_VALUE;
-    }
-
     /**
      * Returns the highest {@link KeyedFunction#getCleanupWatermark} of this operator before the last restart, in any version
      * of the job. The windows that end at or before it may be gone, even if this version would keep them.

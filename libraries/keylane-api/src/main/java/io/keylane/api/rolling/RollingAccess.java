@@ -30,7 +30,7 @@ public final class RollingAccess<T> {
     public <O> void addRecord(T record, KeyContext<O> context, RollingCallback<O> callback) {
         long timeMillis = state.eventTimeMillis.applyAsLong(record);
         computeValues(createPoint(record, timeMillis, context), timeMillis, context, (values, next) -> {
-            if (!values.isComplete() && getHistory(next).isWindowStartExpired(timeMillis)) {
+            if (!values.isComplete()) {
                 next.countRecord(RecordOutcome.LATE);
             }
             callback.run(values, next);
@@ -78,7 +78,7 @@ public final class RollingAccess<T> {
             loadNodes(context, next -> computeValues(pendingPoint, timeMillis, next, callback));
         } else {
             writeChanges(context);
-            callback.run(current.computeValues(timeMillis, windows, context.getMaxMissedEventTime(state.head)), context);
+            callback.run(current.computeValues(timeMillis, windows), context);
         }
     }
 
@@ -90,7 +90,7 @@ public final class RollingAccess<T> {
         } else {
             callback.run(
                     new KeyHistory(state, null, Long.MIN_VALUE)
-                            .computeValues(timeMillis, Collections.nCopies(state.windowMillis.length, List.of()), Long.MIN_VALUE),
+                            .computeValues(timeMillis, Collections.nCopies(state.windowMillis.length, List.of())),
                     context);
         }
     }

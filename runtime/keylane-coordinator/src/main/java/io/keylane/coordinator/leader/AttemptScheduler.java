@@ -184,7 +184,7 @@ final class AttemptScheduler {
                                 registrations.stream().allMatch(WorkerRegistration::hasLocalRecovery))
                         : attempt,
                 job.storedCatalog()
-                        .withSchemas(registrations.get(0).schemas(), job.recoveryPoint()::computeMaxExpiryWatermark).recordMissedInput(job.storedCatalog(), job.recoveryPoint().getWatermarks().computeMaxSourceWatermark()),
+                        .withSchemas(registrations.get(0).schemas(), job.recoveryPoint()::computeMaxExpiryWatermark),
                 tracker.declineAll(job, "The attempt ended: " + cause),
                 exclusions.listUnrecordedIncidents(job));
     }
