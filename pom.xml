@@ -10,6 +10,7 @@
 
   <modules>
     <module>libraries/keylane-api</module>
+    <module>tests/keylane-test-support</module>
     <module>runtime/keylane-protocol</module>
     <module>runtime/keylane-state-client</module>
     <module>runtime/keylane-engine</module>
@@ -107,6 +108,12 @@
       <dependency>
         <groupId>io.keylane</groupId>
         <artifactId>keylane-s3-server</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-test-support</artifactId>
         <version>${project.version}</version>
         <scope>test</scope>
       </dependency>

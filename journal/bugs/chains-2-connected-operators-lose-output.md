@@ -14,7 +14,7 @@ It accepts a job without a watermark, a finished job, and a connection in which 
 
 **Imports.** Export format 4 records each operator's predecessors, and an import runs the same check (`ImportedConnectionTest`). In an earlier export, all connections count as unrecorded. Those of an unchanged job of 0.3.0 pass, because their consumers trail.
 
-**Still open.** The checkpoints of 0.1.0 and 0.2.0 record no connections, and must keep opening. `OperatorConnectionsTest.refusesAddedConnectionInJobOfEarlierRelease` is expected to fail.
+**Still open.** The checkpoints of 0.1.0 and 0.2.0 record no connections, and must keep opening. `OperatorConnectionsTest.failsToRefuseAddedConnectionInJobOfEarlierRelease` is expected to fail.
 
 [chains-5](chains-5-unchecked-output-delays.md) later extended the check to new producers, consumers without timers and all pairs of key groups.
 

@@ -12,6 +12,6 @@ A function therefore reads an equal node from its key, which may have another sc
 
 **Tests.** `StoredKeyTest.sortsTheFieldsOfATreeUnlessAnEarlierReleaseStoredIt`, `writesEqualTreesWithDifferentScalesAsOneKey` and `keepsTheScaleOfADecimalOutsideATree`.
 
-**Expected failure.** `StoredKeyTest.writesEqualTreesAsOneKeyInStateOfEarlierRelease`.
+**Expected failure.** `StoredKeyTest.failsToWriteEqualTreesAsOneKeyInStateOfEarlierRelease`.
 
 **Cost.** One sorted copy of each object in a key; not measured.

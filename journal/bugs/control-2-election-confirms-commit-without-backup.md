@@ -24,4 +24,4 @@ A second stop of a job that is already stopped, which only adds the workers that
 **Cost.** Each election waits for one storage report and one sync, and each stop, import, deletion, job creation and change of the savepoint list for one sync; not measured. Without any holder of one job's backup, an election delays all jobs by 3 s.
 
 **Tests.** In `CoordinatorLossScenarioTest`: `continuesAfterLossOfBothCopiesOfCommitThatNewLeaderHasInherited`, `delaysAdminResponsesOfNewLeaderUntilAckOrTimeout`, `confirmsStopOnlyWithBackup` and `restoresStopThatLogHasLost`. `LostJobScenarioTest.keepsConfirmedImportWhoseBackupWasDelayed`.
-The expected failures are `restoresSecondStopThatLogHasLost` and `reportsOnlyCheckpointWithBackupInStatusOfNewLeader`.
+The expected failures are `failsToRestoreSecondStopThatLogHasLost` and `failsToReportOnlyCheckpointWithBackupInStatusOfNewLeader`.

@@ -76,5 +76,5 @@ with the merge, and at 243,000 without. At 5,000 records/s, an addition from 900
 Until [load-2](load-2-merge-diagnosis.md), a new attempt in that time started the 5.5 minutes again. Load is not rebalanced. An open transaction or an unreachable partition stops the whole source. There are two handovers instead of one.
 At all times, each worker's fetches wait for one small request to each broker; that latency is not measured. `Source.setAlignment` and `ReaderAlignment` have changed.
 
-**Expected failure.** In `RecordMergerTest`, `keepsOrderOfMovedKeyWithoutUsableTimestamps` shows reversed and equal timestamps, `keepsOrderOfSendingWhenRetryReachesFormerPartitionLate` the retry, and
-`keepsOrderOfKeyInBacklogCycleAfterLongOutage` the cycle. `AddedPartitionTest.suspectsAdditionToTopicWithoutRecords` shows the new job. In the other two cases the records are not merged at all, and they have no test.
+**Expected failure.** In `RecordMergerTest`, `failsToKeepOrderOfMovedKeyWithoutUsableTimestamps` shows reversed and equal timestamps, `failsToKeepOrderOfSendingWhenRetryReachesFormerPartitionLate` the retry, and
+`failsToKeepOrderOfKeyInBacklogCycleAfterLongOutage` the cycle. `AddedPartitionTest.failsToSuspectAdditionToTopicWithoutRecords` shows the new job. In the other two cases the records are not merged at all, and they have no test.

@@ -26,4 +26,4 @@ expected the old behavior), `PublisherTest.startsAfterRestoreOfItsFirstSavepoint
 
 **Cost.** Each check of a restore reads the progress topic once more, and a restore with `--repeat-output` needs the destination. For progress of 0.1.0, it asks each broker for the producers of all topics, and a shadow of a job that has been silent for a day needs `--repeat-output`. Not measured.
 
-**Expected failure.** `KafkaSinkTest.detectsSharedTopicOfFormatVersion1ThatHasOnlyOtherOutput`.
+**Expected failure.** `KafkaSinkTest.failsToDetectSharedTopicOfFormatVersion1ThatHasOnlyOtherOutput`.

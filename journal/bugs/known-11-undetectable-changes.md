@@ -12,4 +12,4 @@ patterns. Any check must treat both alike, so it either accepts a change or refu
 A second review looked for evidence in the entries, whose expiry and value give a TTL. Release 0.1.0 accepted a changed TTL, so a job that ran with 1 hour and then with 2 hours, without a write since, has the entries of one that
 still runs with 1 hour. They do not show the last declaration either.
 
-**Expected failures.** `StateCatalogTest.refusesChangedTimeFunctionOfTtl` and `refusesChangedTtlInTheFirstStartAfterTheFirstRelease`.
+**Expected failures.** `StateCatalogTest.failsToRefuseChangedTimeFunctionOfTtl` and `failsToRefuseChangedTtlInTheFirstStartAfterTheFirstRelease`.

@@ -17,4 +17,4 @@ It cannot refuse such readers either, because the isolation level is a field of 
 
 **Remedy.** `isolation.level=read_committed`, or the topic settings in the Kafka guide. The worker logs which topics need it.
 
-**Expected failure.** `KafkaSinkTest.publishesOnceForUncommittedReadersAfterCrashBeforeCommit`.
+**Expected failure.** `KafkaSinkTest.failsToPublishOnceForUncommittedReadersAfterCrashBeforeCommit`.

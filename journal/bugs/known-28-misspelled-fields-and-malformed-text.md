@@ -20,4 +20,4 @@ Avro's own rules remain for an enum's declared default, and for the milliseconds
 
 **Cost.** One more pass over JSON and Avro input; not measured.
 
-**Expected failure.** `DeclaredInputTest.refusesMisspelledReferenceFieldWithOneOtherLetter`; "Left" has the proof.
+**Expected failure.** `DeclaredInputTest.failsToRefuseMisspelledReferenceFieldWithOneOtherLetter`; "Left" has the proof.

@@ -16,4 +16,4 @@
 
 **Cost.** Such a restore needs `--repeat-output`. A progress record with a former topic has format version 3, with one more byte per topic. Others keep version 2.
 
-**Expected failure.** `KafkaSinkTest.distinguishesFormerTopicOfFormatVersion2`.
+**Expected failure.** `KafkaSinkTest.failsToDistinguishFormerTopicOfFormatVersion2`.

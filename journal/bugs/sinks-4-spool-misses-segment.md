@@ -8,4 +8,4 @@
 
 **Not fixed.** No fix was tried. `BacklogSpooler` could count bytes, but it does not know how many lie before the merge's position. Copying `segment.bytes` from that position would take 1 GiB per partition by default, also far from the limit.
 
-**Expected failure.** `RetentionMonitorTest.findsWholeOldestSegmentIfLaterRecordsAreLarger`.
+**Expected failure.** `RetentionMonitorTest.failsToFindWholeOldestSegmentIfLaterRecordsAreLarger`.

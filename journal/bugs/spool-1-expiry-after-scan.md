@@ -8,6 +8,6 @@
 
 **Fix.** It checks until the merge has passed all scanned records, and follows the timestamps of the merge.
 
-**Test.** `AddedPartitionTest.readsRecordsThatBeginToExpireAfterScan`. The expected failure `readsSpooledRecordsInNextAttempt` shows that the spool still ends with its attempt.
+**Test.** `AddedPartitionTest.readsRecordsThatBeginToExpireAfterScan`. The expected failure `failsToReadSpooledRecordsInNextAttempt` shows that the spool still ends with its attempt.
 
 **Cost.** The lookups, up to three every 0.5 s, last as long as the backlog, and copies are kept that long. Not measured.

@@ -12,4 +12,4 @@
 A copy of that directory can finish it under the same instance id, and its markers are equal, so a withdrawal would let both jobs publish. A safe form needs a further step in the destination, which the successor's first attempt and
 the withdrawal contend for. It also needs the job's classes in `state discard-import`. The present behavior repeats and loses nothing.
 
-**Test.** The expected failure `FailedRestoreIT.resumesOriginalJobAfterDiscardInOtherCluster` runs the restore, the discard and the restart on two clusters. It replaces a unit test without a discard, which no fix could have changed.
+**Test.** The expected failure `FailedRestoreIT.failsToResumeOriginalJobAfterDiscardInOtherCluster` runs the restore, the discard and the restart on two clusters. It replaces a unit test without a discard, which no fix could have changed.

@@ -9,6 +9,6 @@ In both cases, the job stops at an expired offset.
 
 **Fix.** Each entry reserves 1 MiB of the sparse file, and a partition's consecutive responses are appended there while they fit. After a failed write, `BacklogSpooler` tries again every 2 s.
 
-**Tests.** `RecordSpoolTest.readsEachOfManySmallResponses` and `AddedPartitionTest.resumesSpoolingOnceDirectoryIsWritable`. The expected failure `readsExpiredRecordsWithoutSpaceInTemporaryDirectory` shows the stop without space.
+**Tests.** `RecordSpoolTest.readsEachOfManySmallResponses` and `AddedPartitionTest.resumesSpoolingOnceDirectoryIsWritable`. The expected failure `failsToReadExpiredRecordsWithoutSpaceInTemporaryDirectory` shows the stop without space.
 
 **Cost.** While the spool is full, one discarded fetch every 2 s. A file system without sparse files needs up to twice the space, and 1 MiB per partition. Not measured.

@@ -8,4 +8,4 @@
 
 **Not fixed.** When the later record is read, Kafka has no trace of the earlier one. Only a delay of all records by the producers' `delivery.timeout.ms`, 2 minutes by default, would cover it. Timestamps would then have to override the samples, which gives up the order under wrong clocks. The guide names the case and its remedy.
 
-**Test.** The expected failure `RecordMergerTest.keepsOrderOfSendingWhenRetryReachesFormerPartitionLate`.
+**Test.** The expected failure `RecordMergerTest.failsToKeepOrderOfSendingWhenRetryReachesFormerPartitionLate`.

@@ -28,4 +28,4 @@ A prototype let the writer also await the progress record's own marker, and decl
 It was left out. While another producer had a transaction open in the progress topic, a publication took 76 ms instead of 16 ms (50 publications, one run each). No request tells 4.0.0 from 4.0.1, so all of 4.0 would pay that.
 By reading, it would also turn the stop into repeated output where two coordinators have decided the transaction differently.
 A writer that skips an epoch after each commit, and declares that in its record, might separate the two markers. That was not tried.
-The guide and the README name the limit. This was read in the source of both versions, and no broker of 4.0.0 was run. The expected failure `RepeatedTakeoverTest.continuesAfterAbortThatRaisedEpochTwiceAndOutputWasDeleted` writes such markers itself.
+The guide and the README name the limit. This was read in the source of both versions, and no broker of 4.0.0 was run. The expected failure `RepeatedTakeoverTest.failsToContinueAfterAbortThatRaisedEpochTwiceAndOutputWasDeleted` writes such markers itself.

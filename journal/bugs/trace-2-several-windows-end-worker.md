@@ -12,6 +12,6 @@ Both workloads now finish with exact output and no exit. The deletes of the wind
 **What remains.** The number of reads is known only when a callback has run, so each task can exceed its share by one record or timer. Windows on several tasks that are each near the limit of one timer can still fill the heap.
 Reads are not counted while their callback waits for a scan or an external call, because a scan can depend on a paused key. No fix was attempted for either.
 
-**Test.** `PointReadLimitTest.boundsReadsOfAllKeysOfTask`. `failsToBoundReadsOfOneLargeRecordPerTask` and `boundsReadsOfCallbacksThatAwaitCall` are the expected failures.
+**Test.** `PointReadLimitTest.boundsReadsOfAllKeysOfTask`. `failsToBoundReadsOfOneLargeRecordPerTask` and `failsToBoundReadsOfCallbacksThatAwaitCall` are the expected failures.
 
 **Cost.** A few comparisons per callback. Above the limit, cheap keys also wait for the holders' reads. Not measured.

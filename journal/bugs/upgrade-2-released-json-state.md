@@ -18,4 +18,4 @@ The read fails with both names, and `@JsonIgnoreProperties` resolves it.
 
 **Cost.** A subtype's field that is renamed in the first start after 0.1.0 now reads as null instead of failing; see [known-11](known-11-undetectable-changes.md).
 
-**Expected failure.** `StoredJsonTest.readsUndeclaredSubtypeOfTheFirstReleaseAfterARunOnTheSecond`. The history and the bytes equal those after a rename on 0.2.0, where a successful read would silently drop a value.
+**Expected failure.** `StoredJsonTest.failsToReadUndeclaredSubtypeOfTheFirstReleaseAfterARunOnTheSecond`. The history and the bytes equal those after a rename on 0.2.0, where a successful read would silently drop a value.

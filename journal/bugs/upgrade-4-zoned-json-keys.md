@@ -16,6 +16,6 @@ job enabled itself, which 0.1.0 also wrote. Refusing such keys was rejected, sin
   with and without nanoseconds. Two jobs thus have equal catalogs and entries, and the key in Berlin must find the entry in one and must not in the other. `storesTwoKeysWithEqualBytesAcrossTheEarlierReleases` shows the collision.
 - 0.1.0 converted times to UTC when it *parsed* input. A serializer cannot tell a parsed time from a computed one, so that conversion remains an upgrade step.
 
-**Test.** `StoredKeyTest`. Its `missesKeyOfTheFirstReleaseAfterACheckpointOnTheSecond` is the expected failure for the first open case.
+**Test.** `StoredKeyTest`. Its `failsToFindKeyOfTheFirstReleaseAfterACheckpointOnTheSecond` is the expected failure for the first open case.
 
 **Cost.** The stored key formats are longer, and the export's header has one more optional field.

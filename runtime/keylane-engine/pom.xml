@@ -46,5 +46,9 @@
       <artifactId>keylane-state-client</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -53,6 +53,10 @@
       <classifier>simulation</classifier>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -62,6 +62,10 @@
       <version>0.33.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

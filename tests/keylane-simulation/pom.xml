@@ -73,5 +73,9 @@
       <artifactId>keylane-transfer</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.testsupport.KnownIssue;
 import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
@@ -143,9 +144,9 @@ class DeclaredInputTest {
         }
     }
 
-    /** Expected to fail: the same bytes are a valid record of a producer that has a payee and no payer. */
+    @KnownIssue("The same bytes are a valid record of a producer that has a payee and no payer.")
     @Test
-    void refusesMisspelledReferenceFieldWithOneOtherLetter() {
+    void failsToRefuseMisspelledReferenceFieldWithOneOtherLetter() {
         record Transfer(String payer) {}
         var format = io.keylane.json.JsonFormat.forClass(Transfer.class);
 

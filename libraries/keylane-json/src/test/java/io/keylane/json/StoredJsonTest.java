@@ -17,6 +17,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.testsupport.KnownIssue;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -132,9 +133,9 @@ class StoredJsonTest {
                 .isEqualTo(new Open(new Card(0, null)));
     }
 
-    /** Expected to fail: release 0.2.0 left the same history as after a rename of the field on that release. */
+    @KnownIssue("Release 0.2.0 left the same history as after a rename of the field on that release.")
     @Test
-    void readsUndeclaredSubtypeOfTheFirstReleaseAfterARunOnTheSecond() {
+    void failsToReadUndeclaredSubtypeOfTheFirstReleaseAfterARunOnTheSecond() {
         var open = createFormat(Open.class);
         var state = open.withFormatHistory(List.of(open.getFormat(), open.getValueFormat()));
         byte[] stored = ("{\"method\":{\"@class\":\"" + Card.class.getName()

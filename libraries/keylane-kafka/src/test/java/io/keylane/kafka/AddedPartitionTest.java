@@ -9,6 +9,7 @@ import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
+import io.keylane.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -185,9 +186,9 @@ class AddedPartitionTest extends BrokerFixture {
         assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
     }
 
-    /** Expected to fail: a producer may still have the former count, but Kafka shows the same as for a topic that never grew. */
+    @KnownIssue("A producer may still have the former count, but Kafka shows the same as for a topic that never grew.")
     @Test
-    void suspectsAdditionToTopicWithoutRecords() {
+    void failsToSuspectAdditionToTopicWithoutRecords() {
         createEmptyTopic(2);
         broker.setPartitionCount(topic, 3);
 
@@ -415,9 +416,9 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
-    /** Expected to fail: the spool ends with its reader. */
+    @KnownIssue("The spool ends with its reader.")
     @Test
-    void readsSpooledRecordsInNextAttempt() throws Exception {
+    void failsToReadSpooledRecordsInNextAttempt() throws Exception {
         List<PartitionOffset> checkpoint;
         try (TestReader reader = openReaderAndExpireScannedBacklog(temporaryDirectory)) {
             checkpoint = new ArrayList<>(source.discoverPartitions());
@@ -449,9 +450,9 @@ class AddedPartitionTest extends BrokerFixture {
         }
     }
 
-    /** Expected to fail: the spool has no other location. A missing directory fails each write, as a full one does. */
+    @KnownIssue("The spool has no other location. A missing directory fails each write, as a full one does.")
     @Test
-    void readsExpiredRecordsWithoutSpaceInTemporaryDirectory() throws Exception {
+    void failsToReadExpiredRecordsWithoutSpaceInTemporaryDirectory() throws Exception {
         try (TestReader reader = openReaderAndExpireScannedBacklog(temporaryDirectory.resolve("missing"))) {
             assertThatExceptionOfType(AssertionError.class)
                     .isThrownBy(() -> assertThatCode(

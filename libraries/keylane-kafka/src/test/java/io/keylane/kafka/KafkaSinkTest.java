@@ -17,6 +17,7 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.testsupport.KnownIssue;
 import java.io.DataOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -174,9 +175,9 @@ class KafkaSinkTest extends BrokerFixture {
         }
     }
 
-    /** Expected to fail: an aborted batch stays in the log, and committed readers need a second copy of it. */
+    @KnownIssue("An aborted batch stays in the log, and committed readers need a second copy of it.")
     @Test
-    void publishesOnceForUncommittedReadersAfterCrashBeforeCommit() throws Exception {
+    void failsToPublishOnceForUncommittedReadersAfterCrashBeforeCommit() throws Exception {
         sink = openSink(createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
         try (StreamWriter former = openStream(0)) {
             var interception = broker.getProxy().holdNextRequest(ApiKeys.END_TXN);
@@ -412,9 +413,9 @@ class KafkaSinkTest extends BrokerFixture {
         assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NO_OUTPUT);
     }
 
-    /** Expected to fail: a sink without output leaves no trace in format version 1, so the job equals one without that sink. */
+    @KnownIssue("A sink without output leaves no trace in format version 1, so the job equals one without that sink.")
     @Test
-    void detectsSharedTopicOfFormatVersion1ThatHasOnlyOtherOutput() throws Exception {
+    void failsToDetectSharedTopicOfFormatVersion1ThatHasOnlyOtherOutput() throws Exception {
         broker.createTopic(topic + "-other", Map.of());
         storeProgressOfFormatVersion1(List.of(topic + "-other"));
 
@@ -454,9 +455,9 @@ class KafkaSinkTest extends BrokerFixture {
         assertThat(next.inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.FORMER);
     }
 
-    /** Expected to fail: format version 2 lists a former topic exactly like a current one that has no position. */
+    @KnownIssue("Format version 2 lists a former topic exactly like a current one that has no position.")
     @Test
-    void distinguishesFormerTopicOfFormatVersion2() throws Exception {
+    void failsToDistinguishFormerTopicOfFormatVersion2() throws Exception {
         broker.createTopic(topic + "-next", Map.of());
         Destination next = openSink(createClusterBuilder(broker.getAddress()).build(), topic + "-next")
                 .getDestination();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.keylane.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -131,9 +132,9 @@ class RecordMergerTest {
         assertKeyOrder("card");
     }
 
-    /** Expected to fail: the logs equal those of {@link #keepsOrderOfCorrectlyDatedKeyInCycleWithMisdatedKey}. */
+    @KnownIssue("The logs equal those of keepsOrderOfCorrectlyDatedKeyInCycleWithMisdatedKey.")
     @Test
-    void keepsOrderOfKeyInBacklogCycleAfterLongOutage() {
+    void failsToKeepOrderOfKeyInBacklogCycleAfterLongOutage() {
         appendRecord(1, "merchant", 1001);
         appendRecord(1, findKey(0, 1), 1002);
         appendRecord(0, findKey(0, 1), 30_000);
@@ -332,9 +333,9 @@ class RecordMergerTest {
         assertKeyOrder("card");
     }
 
-    /** Expected to fail: the order of appending overrides timestamps, although here they have the order of sending. */
+    @KnownIssue("The order of appending overrides timestamps, although here they have the order of sending.")
     @Test
-    void keepsOrderOfSendingWhenRetryReachesFormerPartitionLate() {
+    void failsToKeepOrderOfSendingWhenRetryReachesFormerPartitionLate() {
         appendRecord(0, "card", 1000);
         appendRecord(2, "card", 9000);
         addSample(new long[] {0, 0, 1});
@@ -401,10 +402,10 @@ class RecordMergerTest {
         assertKeyOrder();
     }
 
-    /** Expected to fail: without a sample between two records, only timestamps order them. */
+    @KnownIssue("Without a sample between two records, only timestamps order them.")
     @ParameterizedTest(name = "{0}")
     @CsvSource({"reversed timestamps, 0, 2, 999", "equal timestamps and a producer with the former count, 2, 0, 1000"})
-    void keepsOrderOfMovedKeyWithoutUsableTimestamps(
+    void failsToKeepOrderOfMovedKeyWithoutUsableTimestamps(
             String description, int firstPartition, int secondPartition, long secondTimestamp) {
         String key = IntStream.range(0, 1000)
                 .mapToObj(index -> "card-" + index)

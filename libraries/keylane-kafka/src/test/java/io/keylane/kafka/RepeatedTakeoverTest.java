@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.kafka.client.LogScanner;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -193,9 +194,9 @@ class RepeatedTakeoverTest extends BrokerFixture {
         }
     }
 
-    /** Expected to fail: the marker of Kafka 4.0.0, two epochs later, may also belong to the next transaction. */
+    @KnownIssue("The marker of Kafka 4.0.0, two epochs later, may also belong to the next transaction.")
     @Test
-    void continuesAfterAbortThatRaisedEpochTwiceAndOutputWasDeleted() throws Exception {
+    void failsToContinueAfterAbortThatRaisedEpochTwiceAndOutputWasDeleted() throws Exception {
         crashBeforeCommit(this::publishValue);
         writeAbortMarker(progressPartition, 2, 0);
         writeAbortMarker(new TopicPartition(topic, 0), 2, 0);

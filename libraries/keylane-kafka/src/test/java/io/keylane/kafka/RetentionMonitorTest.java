@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.keylane.testsupport.KnownIssue;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -13,9 +14,9 @@ import org.junit.jupiter.api.Test;
 class RetentionMonitorTest extends BrokerFixture {
     private static final int SEGMENT_BYTES = 1 << 20;
 
-    /** Expected to fail: the margin of {@code retention.bytes} is a fraction of the offsets, whatever the sizes of their records. */
+    @KnownIssue("The margin of retention.bytes is a fraction of the offsets, whatever the sizes of their records.")
     @Test
-    void findsWholeOldestSegmentIfLaterRecordsAreLarger() throws Exception {
+    void failsToFindWholeOldestSegmentIfLaterRecordsAreLarger() throws Exception {
         topic += "-sized";
         broker.createTopic(new NewTopic(topic, 1, (short) 1)
                 .configs(Map.of(

@@ -16,6 +16,7 @@ import io.keylane.api.state.State;
 import io.keylane.api.window.Windows;
 import io.keylane.protocol.EventTimeState.Kind;
 import io.keylane.protocol.EventTimeState.OperatorEntry;
+import io.keylane.testsupport.KnownIssue;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -102,9 +103,9 @@ class OperatorConnectionsTest {
                 .isNull();
     }
 
-    /** Expected to fail: an earlier release stored no connections. */
+    @KnownIssue("An earlier release stored no connections.")
     @Test
-    void refusesAddedConnectionInJobOfEarlierRelease() {
+    void failsToRefuseAddedConnectionInJobOfEarlierRelease() {
         String conflict = findConflict(removeTimings(declareWindows(false, 500)), WATERMARK, declareWindows(true, 500));
 
         assertThatThrownBy(() -> assertThat(conflict).isNotNull()).isInstanceOf(AssertionError.class);

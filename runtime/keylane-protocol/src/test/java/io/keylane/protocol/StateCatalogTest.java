@@ -14,6 +14,7 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -120,9 +121,9 @@ class StateCatalogTest {
         }
     }
 
-    /** Expected to fail: the equality of two functions is undecidable, so a schema describes only the duration. */
+    @KnownIssue("The equality of two functions is undecidable, so a schema describes only the duration.")
     @Test
-    void refusesChangedTimeFunctionOfTtl() {
+    void failsToRefuseChangedTimeFunctionOfTtl() {
         var stored = new StateCatalog(describeState(
                 ValueState.declare("profile", Serializers.LONG).withTtl(Duration.ofDays(1), millis -> millis)));
         List<StateSchema> declared = describeState(
@@ -132,9 +133,9 @@ class StateCatalogTest {
                 .isThrownBy(() -> assertThat(stored.findConflict(declared)).isNotNull());
     }
 
-    /** Expected to fail: release 0.1.0 stored this catalog for each TTL, and one of the two must differ from its own. */
+    @KnownIssue("Release 0.1.0 stored this catalog for each TTL, and one of the two must differ from its own.")
     @Test
-    void refusesChangedTtlInTheFirstStartAfterTheFirstRelease() {
+    void failsToRefuseChangedTtlInTheFirstStartAfterTheFirstRelease() {
         var released = new StateCatalog(declareState("card", "profile", FULL, 0));
 
         assertThatExceptionOfType(AssertionError.class).isThrownBy(() -> assertThat(Stream.of(100, 200))

@@ -8,6 +8,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.testing.NetworkConditions;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,7 @@ class StateClientReadTest {
 
     private final ClientFixture fixture = new ClientFixture(1, ClientSettings.DEFAULT);
 
-    /** Expected to fail: a read takes the first answer, and a value has no checksum in a replica's memory. */
+    @KnownIssue("A read takes the first answer, and a value has no checksum in a replica's memory.")
     @Test
     void failsToOutvoteReplicaWithWrongValues() {
         fixture.nodes.get(0).returnsWrongValues = true;

@@ -14,6 +14,7 @@ import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.scrub.ReplicaDigest;
 import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -240,7 +241,7 @@ final class ScrubTest {
         StorageCluster.REPLICAS.forEach(job::verifyNode);
     }
 
-    /** Expected to fail: a replica that needs a snapshot has no entries at the checkpoint of the comparison, and so no vote. */
+    @KnownIssue("A replica that needs a snapshot has no entries at the checkpoint of the comparison, and so no vote.")
     @Test
     void failsToKeepCorrectReplicaThatReturnsBehindFaultyOneAndItsCopy() {
         startJob(1 << 20);

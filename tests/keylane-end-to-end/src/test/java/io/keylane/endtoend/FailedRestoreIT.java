@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
+import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,9 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** A restore into a second cluster fails after it has blocked the original job. */
 class FailedRestoreIT extends AccountClusterFixture {
-    /** Expected to fail: a discard leaves the markers in the destination, and only its own cluster knows of it. */
+    @KnownIssue("A discard leaves the markers in the destination, and only its own cluster knows of it.")
     @Test
-    void resumesOriginalJobAfterDiscardInOtherCluster() throws IOException {
+    void failsToResumeOriginalJobAfterDiscardInOtherCluster() throws IOException {
         Path savepoint = directory.resolveSibling("savepoint");
         Path faultFile = directory.resolveSibling("fault");
         List<Path> jobArguments = List.of(directory.resolveSibling("output"), faultFile);

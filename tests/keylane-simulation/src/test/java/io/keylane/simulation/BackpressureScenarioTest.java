@@ -16,6 +16,7 @@ import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -274,7 +275,7 @@ class BackpressureScenarioTest {
         assertThat(measureLongestCheckpointGap(() -> callCount >= 400)).isLessThan(Duration.ofSeconds(3));
     }
 
-    /** Expected to fail: timers that are set below the watermark precede the key's next record, and so the barrier. */
+    @KnownIssue("Timers that are set below the watermark precede the key's next record, and so the barrier.")
     @Test
     void failsToCompleteCheckpointsDuringChainOfLateTimers() {
         startWorkers(1);
@@ -288,7 +289,7 @@ class BackpressureScenarioTest {
                 .isThrownBy(() -> assertThat(gap).isLessThan(Duration.ofSeconds(3)));
     }
 
-    /** Expected to fail: the cost of a record is unknown until it runs, so only a rollback removes an admitted burst. */
+    @KnownIssue("The cost of a record is unknown until it runs, so only a rollback removes an admitted burst.")
     @Test
     void failsToAvoidRollbackIfSlowKeyFollowsCheapRecords() {
         appendRecords(5000, "key-", "");

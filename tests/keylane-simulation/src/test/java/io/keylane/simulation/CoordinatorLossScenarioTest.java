@@ -14,6 +14,7 @@ import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -115,7 +116,7 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
-    /** Expected to fail: a leader that no holder of the backup answers for 3 s confirms commits without it. */
+    @KnownIssue("A leader that no holder of the backup answers for 3 s confirms commits without it.")
     @Test
     void failsToContinueAfterLossOfBothCopiesOfCommitDuringLongOutageOfBackups() {
         loseCommitsWithoutBackup(Duration.ofSeconds(3));
@@ -189,9 +190,9 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
-    /** Expected to fail: a second stop only adds the workers that must not resume the job, and has no backup position. */
+    @KnownIssue("A second stop only adds the workers that must not resume the job, and has no backup position.")
     @Test
-    void restoresSecondStopThatLogHasLost() {
+    void failsToRestoreSecondStopThatLogHasLost() {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         cluster.runUntil(cluster.getLeader().stopJob(null)::isDone);
@@ -218,9 +219,9 @@ final class CoordinatorLossScenarioTest {
                 .isThrownBy(() -> assertThat(cluster.getJobRecord().lifecycle()).isInstanceOf(Lifecycle.Stopped.class));
     }
 
-    /** Expected to fail: clients find the leader through its status, so that route does not wait for a backup. */
+    @KnownIssue("Clients find the leader through its status, so that route does not wait for a backup.")
     @Test
-    void reportsOnlyCheckpointWithBackupInStatusOfNewLeader() {
+    void failsToReportOnlyCheckpointWithBackupInStatusOfNewLeader() {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         cluster.simulation
@@ -306,7 +307,7 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
-    /** Expected to fail: a backup has only the last checkpoint. */
+    @KnownIssue("A backup has only the last checkpoint.")
     @Test
     void failsToListEarlierCheckpointsAfterLossOfLog() {
         cluster.startWorker("worker-0", WORKER);

@@ -15,6 +15,7 @@ import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,7 +50,7 @@ class LargeRecordScenarioTest {
         assertThat(getAttempt()).isEqualTo(oldAttempt + 1);
     }
 
-    /** Expected to fail: a rollback marks only the large records that have run, and other partitions reach theirs later. */
+    @KnownIssue("A rollback marks only the large records that have run, and other partitions reach theirs later.")
     @Test
     void failsToRollBackOnceForBurstsOfSeveralPartitions() {
         int partitionCount = 4;
@@ -100,7 +101,7 @@ class LargeRecordScenarioTest {
         assertThat(measureLagAfterBurst(50)).isLessThan(200);
     }
 
-    /** Expected to fail: each large record lowers the token's limit as fast as the cheap ones raise it. */
+    @KnownIssue("Each large record lowers the token's limit as fast as the cheap ones raise it.")
     @Test
     void failsToCatchUpAfterBurstWithLargeRecordEverySecond() {
         long lagRecordCount = measureLagAfterBurst(10);

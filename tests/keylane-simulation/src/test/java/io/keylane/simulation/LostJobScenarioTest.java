@@ -24,6 +24,7 @@ import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.editor.StateEditor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -291,7 +292,7 @@ final class LostJobScenarioTest {
         assertThat(cluster.getLeader().listSavepoints("custom")).containsExactly(location);
     }
 
-    /** Expected to fail: without the cluster's record, a deleted id equals that of a job whose nodes are all down. */
+    @KnownIssue("Without the cluster's record, a deleted id equals that of a job whose nodes are all down.")
     @Test
     void failsToForgetDeletedJobAfterLossWithoutClusterBackup() {
         startWorkerAndCommit();

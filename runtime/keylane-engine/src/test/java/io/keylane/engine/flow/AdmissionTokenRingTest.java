@@ -3,6 +3,7 @@ package io.keylane.engine.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.keylane.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ class AdmissionTokenRingTest {
         assertThat(limits.subList(0, 4 * taskCount)).containsOnly(1L);
     }
 
-    /** Expected to fail: each task gets the token four times at the lowest limit, one after another. */
+    @KnownIssue("Each task gets the token four times at the lowest limit, one after another.")
     @Test
     void failsToEndWithinThreeMinutesForFiveHundredTasks() {
         int useCount = collectLimits(500).size();

@@ -8,6 +8,7 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +34,7 @@ class PointReadLimitTest {
         assertThat(peakReadCount).isLessThan(HEAP_READ_COUNT / 4);
     }
 
-    /** Expected to fail: each task may exceed its share by one record. */
+    @KnownIssue("Each task may exceed its share by one record.")
     @Test
     void failsToBoundReadsOfOneLargeRecordPerTask() {
         runRecords(4, HEAP_READ_COUNT / 2);
@@ -42,9 +43,9 @@ class PointReadLimitTest {
                 .isThrownBy(() -> assertThat(peakReadCount).isLessThanOrEqualTo(HEAP_READ_COUNT));
     }
 
-    /** Expected to fail: the reads of a callback are not counted while it waits for an external call. */
+    @KnownIssue("The reads of a callback are not counted while it waits for an external call.")
     @Test
-    void boundsReadsOfCallbacksThatAwaitCall() {
+    void failsToBoundReadsOfCallbacksThatAwaitCall() {
         hasCall = true;
         runRecords(1, HEAP_READ_COUNT / 4);
 

@@ -11,6 +11,7 @@ import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.StoreMemory;
 import io.keylane.store.StoreSizes;
 import io.keylane.store.testing.SimulatedStoreDisk;
+import io.keylane.testsupport.KnownIssue;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -121,7 +122,7 @@ final class MergeSpaceTest {
         assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
     }
 
-    /** Expected to fail: the merge is due when a third of the shard is overwritten, and then no longer fits. */
+    @KnownIssue("The merge is due when a third of the shard is overwritten, and then no longer fits.")
     @Test
     void failsToReclaimOverwrittenValuesWhileMergeStillFits() {
         int keyCount = 2000;
@@ -136,7 +137,7 @@ final class MergeSpaceTest {
                 .hasMessageContaining("No space left");
     }
 
-    /** Expected to fail: a shard keeps its outdated runs until the copy that replaces them is complete. */
+    @KnownIssue("A shard keeps its outdated runs until the copy that replaces them is complete.")
     @Test
     void failsToReplaceShardWhoseCopyFitsOnlyWithoutIt() {
         overwriteValues(store);

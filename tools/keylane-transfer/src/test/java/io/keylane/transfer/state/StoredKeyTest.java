@@ -22,6 +22,7 @@ import io.keylane.json.JsonFormat;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.editor.ShardEntries;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -131,9 +132,9 @@ class StoredKeyTest {
                 .isEqualTo("{\"id\":2,\"bank\":1}");
     }
 
-    /** Expected to fail: both keys may have state already, which only the user can merge. */
+    @KnownIssue("Both keys may have state already, which only the user can merge.")
     @Test
-    void writesEqualTreesAsOneKeyInStateOfEarlierRelease() {
+    void failsToWriteEqualTreesAsOneKeyInStateOfEarlierRelease() {
         var format = JsonFormat.forClass(JsonNode.class);
         Serializer<JsonNode> serializer = new StateCatalog(declareMap(format.getFormat(), State.NO_EXPIRY))
                 .withSchemas(declareMap(format.getKeyFormat(), State.NO_EXPIRY))
@@ -284,9 +285,9 @@ class StoredKeyTest {
                 .isEqualTo(writeKey(firstRelease.withSchemas(declared), FORMAT));
     }
 
-    /** Expected to fail: release 0.2.0 rewrote the catalog without a trace of the keys that 0.1.0 had stored. */
+    @KnownIssue("Release 0.2.0 rewrote the catalog without a trace of the keys that 0.1.0 had stored.")
     @Test
-    void missesKeyOfTheFirstReleaseAfterACheckpointOnTheSecond() {
+    void failsToFindKeyOfTheFirstReleaseAfterACheckpointOnTheSecond() {
         String key = writeKey(secondRelease.withSchemas(declared), FORMAT);
 
         assertThatThrownBy(() -> assertThat(key).isEqualTo(FIRST_RELEASE_JSON)).isInstanceOf(AssertionError.class);
