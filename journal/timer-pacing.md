@@ -41,3 +41,9 @@ F2 requires a watermark to pass within 300 ms while 10,000 reads are in flight. 
 | Prefetch the state of timers before they are due | | Not built. It would take the reads out of the burst, but not its callbacks, writes and output. |
 
 So a job that keeps up with few reads in flight still has a watermark p99 of 600 ms. That is a choice for the latency of scores, and the windows' deadline of 1 s holds.
+
+## The constants of release 0.4.0
+
+Timers yield to records. A burst, such as the closing of all windows, fires at an even rate over 600 ms, so each checkpoint carries a
+small part of it. A task that uses a quarter of its input limit takes 150 ms. The rate is at most six times `worker.timer-rate`. A burst that would take over 700 ms even so fires at `worker.timer-rate`.
+A source with a backlog has no latency to protect, and pauses for up to 400 ms at a time until the due event-time timers have started.
