@@ -27,6 +27,7 @@ Keylane's output was right in all three, for 1.72 billion events at full size.
    At full size, p99 was already above 6 s before the loss. One second had no scores, and the p50 was back at 465 ms after 15 s.
 3. **Only on average:** 1.96 to 2.03 million events/s per 3 minutes, while the hot partition lagged by up to 66 s. The hypervisor took up to 2.4 of a machine's 4 cores.
    - The median partition's p99 was 885 ms in the median second, and above 2 s in 129 of 598. So stalls still spread to other workers; the cause was not isolated.
+   - In the workers' metrics, stalls come in waves in which 15 to 40 of the 50 workers lack exchange credit, while the median worker uses 0.6 cores. A few slow workers then hold 15,000 to 35,000 pending records and 20 to 50 MB of unsent messages.
    - Mean phases: barrier 1.9 to 2.2 s, drain 0.2, staging 0.3, commit 0.1, publication 1.4 to 1.7. Workers used 51 of 200 cores.
    - Two handovers restarted all workers, for 2 to 3 s each. The one for the hot partition did not remove its lag.
 
