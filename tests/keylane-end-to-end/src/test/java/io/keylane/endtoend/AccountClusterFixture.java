@@ -2,6 +2,8 @@ package io.keylane.endtoend;
 
 import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
+import io.keylane.s3server.LocalS3Server;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +53,23 @@ abstract class AccountClusterFixture {
                         "--",
                         List.of(jobArguments))
                 .requireSuccess();
+    }
+
+    /** Returns when the input is committed. */
+    void startBulkJob(LocalS3Server server, int recordCount) throws IOException {
+        // With these settings, no start of a node can fall back to the client's default endpoint, region or
+        // credentials.
+        runCommand(
+                        "cluster start",
+                        List.of("--job", BulkJob.NAME, "--class-path", getTestClasses()),
+                        List.of("--base-port", Keylane.findFreePorts(), "--workers", 1),
+                        server.createSettings().stream()
+                                .map(setting -> List.of("--set", setting))
+                                .toList(),
+                        List.of("--set", "job.key-groups=3", "--", recordCount))
+                .requireSuccess();
+        Keylane.waitUntil(
+                "the input is committed", () -> Keylane.getCommittedCount(List.of("--dir", directory)) == recordCount);
     }
 
     static Path getTestClasses() {

@@ -34,19 +34,7 @@ class ObjectStorageIT extends AccountClusterFixture {
         server = new LocalS3Server(directory.resolveSibling("server"), Keylane.findFreePorts());
         environment.putAll(server.getEnvironment());
         keyOption = createKeyOption("key");
-        // With these settings, no start of a node can fall back to the client's default endpoint, region or
-        // credentials.
-        runCommand(
-                        "cluster start",
-                        List.of("--job", BulkJob.NAME, "--class-path", getTestClasses()),
-                        List.of("--base-port", Keylane.findFreePorts(), "--workers", 1),
-                        server.createSettings().stream()
-                                .map(setting -> List.of("--set", setting))
-                                .toList(),
-                        List.of("--set", "job.key-groups=3", "--", RECORD_COUNT))
-                .requireSuccess();
-        Keylane.waitUntil(
-                "the input is committed", () -> Keylane.getCommittedCount(List.of("--dir", directory)) == RECORD_COUNT);
+        startBulkJob(server, RECORD_COUNT);
     }
 
     @AfterEach

@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param deletedJobIds the jobs that were deleted or replaced, and the imports that were discarded
  * @param lostJobs describes each job that may be the named one, whose data a node has but which the log lacks
  * @param unrecordedJobIds the deleted jobs that nodes other than {@code holders} may have
+ * @param hasPin whether a command has pinned a checkpoint of the job, as one that writes a savepoint has
  */
 public record ErasureScope(
-        int jobId, List<Holder> holders, int[] deletedJobIds, List<String> lostJobs, List<Integer> unrecordedJobIds) {
+        int jobId,
+        List<Holder> holders,
+        int[] deletedJobIds,
+        List<String> lostJobs,
+        List<Integer> unrecordedJobIds,
+        boolean hasPin) {
     /**
      * @param endpoint null if the leader has not heard from the node
      * @param isInPlacement whether the node follows the job's checkpoints

@@ -38,20 +38,14 @@ record SavepointErasures(
         List<SavepointLocation> reachedLocations = new ArrayList<>();
         Set<String> unreachedSavepoints = new LinkedHashSet<>();
         Set<SavepointAddress> sharedSavepoints = new LinkedHashSet<>();
-        for (SavepointLocation location : client.listSavepoints(jobName)) {
+        for (SavepointLocation location : waitForWriters(unreachedSavepoints)) {
             if (location.equals(SavepointLocation.UNLISTED)) {
                 failures.add(
                         "savepoints that the list lacks, since the coordinators have lost their log. Name them with"
                                 + " --savepoint from now on, and confirm that with 'keylane savepoint forget --unlisted'");
                 continue;
             }
-            String failure;
-            try {
-                RegisteredSavepoints.waitUntilWritten(location, savepointAccess, lockTimeout);
-                failure = RegisteredSavepoints.findAccessFailure(location, savepointAccess);
-            } catch (IOException | StartupException exception) {
-                failure = ObjectStoreException.describeFailure(exception);
-            }
+            String failure = RegisteredSavepoints.findAccessFailure(location, savepointAccess);
             if (failure == null && RegisteredSavepoints.isRegisteredStorage(location, savepointAccess)) {
                 reachedLocations.add(location);
             }
@@ -66,7 +60,7 @@ record SavepointErasures(
                                     .formatted(location.path(), location.host()));
                 }
             } else {
-                unreachedSavepoints.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
+                unreachedSavepoints.add(describeFailure(location, failure));
             }
         }
         sharedSavepoints.removeAll(addresses);
@@ -100,5 +94,29 @@ record SavepointErasures(
                     .formatted(String.join("; ", unreachedSavepoints)));
         }
         return allMatchedIndexes;
+    }
+
+    /** Returns the current locations of the savepoints that are listed now. One that is listed later has a later checkpoint. */
+    private List<SavepointLocation> waitForWriters(Set<String> unreachedSavepoints) {
+        var registered = new RegisteredSavepoints(client, jobName);
+        List<SavepointLocation> locations = new ArrayList<>();
+        for (SavepointLocation location : registered.listLocations()) {
+            try {
+                if (location.equals(SavepointLocation.UNLISTED)) {
+                    locations.add(location);
+                } else {
+                    registered
+                            .waitUntilWritten(location, savepointAccess, lockTimeout)
+                            .ifPresent(locations::add);
+                }
+            } catch (IOException | StartupException exception) {
+                unreachedSavepoints.add(describeFailure(location, ObjectStoreException.describeFailure(exception)));
+            }
+        }
+        return locations;
+    }
+
+    private static String describeFailure(SavepointLocation location, String failure) {
+        return "%s on %s (%s)".formatted(location.path(), location.host(), failure);
     }
 }

@@ -31,8 +31,8 @@ public interface StateSource extends Closeable {
      */
     boolean seekProgress(String progress, int keyGroupCount) throws IOException;
 
-    /** Returns the keys that the importer must delete from the loaded state. */
-    default List<ErasedKeys> listErasedKeys() {
+    /** Returns the keys that the importer must delete from the loaded state. It asks after the load. */
+    default List<ErasedKeys> listErasedKeys() throws IOException {
         return List.of();
     }
 

@@ -61,6 +61,7 @@ public final class ConvertedImport {
         return new RunSavepoint(
                 new RunSource(new SavepointDirectory(workDirectory, SavepointAccess.LOCAL), runs),
                 manifest,
+                () -> manifest,
                 null,
                 SavepointLock.NONE);
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The savepoints that the coordinators remember for one job, as seen from this machine. */
@@ -24,7 +25,10 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
      */
     Closeable announceSavepoint(SavepointStorage storage) throws IOException {
         String jobInstanceId = client.describeOutput().instanceId();
-        if (jobInstanceId.isEmpty() || !findLocations(storage).isEmpty()) {
+        String hostName = storage.getHostName();
+        if (jobInstanceId.isEmpty()
+                || findLocations(storage).stream()
+                        .anyMatch(location -> location.host().equals(hostName))) {
             return () -> {};
         }
         registerSavepoint(storage, jobInstanceId, CheckpointId.INITIAL);
@@ -105,10 +109,18 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
         return location.host().equals(storage.getHostName()) && storage.isMissing();
     }
 
-    /** Waits up to {@code timeout} for a command that is writing the savepoint at {@code location}. */
-    public static void waitUntilWritten(SavepointLocation location, SavepointAccess access, Duration timeout)
-            throws IOException {
-        openStorage(location, access).lockForReading(timeout).close();
+    /**
+     * Waits up to {@code timeout} for a command that is writing the savepoint at {@code location}. Returns the location that the
+     * coordinators have afterwards, since that command registers each checkpoint that it pins.
+     */
+    public Optional<SavepointLocation> waitUntilWritten(
+            SavepointLocation location, SavepointAccess access, Duration timeout) throws IOException {
+        openStorage(location, access).waitForWriter(timeout, () -> client.describeErasureScope(jobName)
+                .hasPin());
+        return listLocations().stream()
+                .filter(current ->
+                        current.hasSameDirectory(location) && current.job().equals(location.job()))
+                .findFirst();
     }
 
     /** Returns why this machine cannot read the savepoint at {@code location}, or null. */

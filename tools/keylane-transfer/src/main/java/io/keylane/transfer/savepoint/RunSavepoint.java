@@ -1,6 +1,7 @@
 package io.keylane.transfer.savepoint;
 
 import io.keylane.admin.ProgressReporter;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.storage.savepoint.SavedRunReader;
@@ -21,22 +22,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a savepoint that consists of runs. */
 final class RunSavepoint implements Savepoint {
+    /** Returns the manifest as it is stored now. */
+    interface ManifestReader {
+        SavepointManifest readManifest() throws IOException;
+    }
+
     private final RunSource source;
     private final SavepointManifest manifest;
     private final SavepointRuns runs;
     private final String restoreProgress;
-    private final List<ErasedKeys> erasedKeys;
+    private final ManifestReader manifestReader;
     private final @Nullable Path workDirectory;
     private final SavepointLock lock;
 
-    RunSavepoint(RunSource source, SavepointManifest manifest, @Nullable Path workDirectory, SavepointLock lock)
+    RunSavepoint(
+            RunSource source,
+            SavepointManifest manifest,
+            ManifestReader manifestReader,
+            @Nullable Path workDirectory,
+            SavepointLock lock)
             throws IOException {
         this.lock = lock;
         this.workDirectory = workDirectory;
         this.source = source;
         this.manifest = manifest;
         runs = source.runs();
-        erasedKeys = PendingErasures.readErasures(source.storage(), manifest).keys();
+        this.manifestReader = manifestReader;
+        // A damaged list must fail before the load.
+        PendingErasures.readErasures(source.storage(), manifest);
         restoreProgress = "runs " + manifest.computeChecksum();
         source.storage().checkRunSizes(runs);
     }
@@ -73,9 +86,18 @@ final class RunSavepoint implements Savepoint {
         }
     }
 
+    /**
+     * Not every storage has locks, so an erasure may have changed the manifest since it was opened. A later erasure in the restoring cluster
+     * finds the unfinished restore.
+     */
     @Override
-    public List<ErasedKeys> listErasedKeys() {
-        return erasedKeys;
+    public List<ErasedKeys> listErasedKeys() throws IOException {
+        SavepointManifest current = manifestReader.readManifest();
+        if (!runs.equals(current.runs())) {
+            throw new StartupException(
+                    "Another command has rewritten %s meanwhile: repeat this one".formatted(source.storage()));
+        }
+        return PendingErasures.readErasures(source.storage(), current).keys();
     }
 
     @Override

@@ -44,7 +44,12 @@ public interface Savepoint extends StateSource {
         }
         return runs == null
                 ? new SavepointSource(storage.requireDirectory("A savepoint with format_version=1"), manifest, lock)
-                : new RunSavepoint(new RunSource(storage, runs), manifest, workDirectory, lock);
+                : new RunSavepoint(
+                        new RunSource(storage, runs),
+                        manifest,
+                        () -> SavepointManifest.readManifest(storage),
+                        workDirectory,
+                        lock);
     }
 
     static void checkFileSize(Path file, long expectedBytes) throws IOException {

@@ -1,5 +1,7 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.admin.Polling;
+import io.keylane.admin.ProgressReporter;
 import io.keylane.node.StartupException;
 import io.keylane.storage.object.ObjectName;
 import io.keylane.storage.object.ObjectPrefetcher;
@@ -15,10 +17,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A savepoint in object storage. Its prefix has the manifest and the references to its runs in a {@link RunPool}. */
 final class SavepointBucket extends SavepointStorage {
+    private static final Duration WRITER_POLL_INTERVAL = Duration.ofMillis(500);
+
     private final ObjectName prefix;
 
     SavepointBucket(ObjectName prefix, SavepointAccess access) {
@@ -95,10 +100,23 @@ final class SavepointBucket extends SavepointStorage {
         return manifest == null ? null : manifest.bytes();
     }
 
-    /** Locks nothing. A reader that an erasure or deletion overtakes fails on a missing object. */
+    /** Locks nothing. A reader that a rewrite or deletion overtakes fails on a missing object, and {@link RunSavepoint} reads the manifest again. */
     @Override
     SavepointLock lockForReading(Duration timeout) {
         return SavepointLock.NONE;
+    }
+
+    @Override
+    void waitForWriter(Duration timeout, BooleanSupplier hasPin) throws IOException {
+        ProgressReporter progress = new ProgressReporter("Savepoint");
+        long startNanos = System.nanoTime();
+        while (readManifestBytes() == null && !listNames().isEmpty() && hasPin.getAsBoolean()) {
+            if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+                throw new StartupException("%s is still incomplete after %d s".formatted(prefix, timeout.toSeconds()));
+            }
+            progress.recordWait("another command that writes " + prefix);
+            Polling.sleepFor(WRITER_POLL_INTERVAL);
+        }
     }
 
     @Override

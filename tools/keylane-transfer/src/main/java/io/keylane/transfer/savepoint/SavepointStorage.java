@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The files or objects of one savepoint, which need not exist. {@code toString} is the address as the operator wrote it. */
@@ -43,6 +44,11 @@ public abstract sealed class SavepointStorage permits SavepointDirectory, Savepo
 
     /** Waits up to {@code timeout} for a command that has locked the savepoint for writing. */
     abstract SavepointLock lockForReading(Duration timeout) throws IOException;
+
+    /** Waits up to {@code timeout} for a command that creates the savepoint. Such a command holds a pin, which {@code hasPin} reports. */
+    void waitForWriter(Duration timeout, BooleanSupplier hasPin) throws IOException {
+        lockForReading(timeout).close();
+    }
 
     abstract SavedRunReader openRun(int shard, SavedRun run, DataKey key) throws IOException;
 

@@ -68,6 +68,7 @@ public final class ErasureScopes {
                                 .anyMatch(jobId -> jobId == lost.jobId()))
                         .map(KnownJob::describeJob)
                         .toList(),
-                state.listUnrecordedJobIds());
+                state.listUnrecordedJobIds(),
+                job != null && !job.pins().isEmpty());
     }
 }

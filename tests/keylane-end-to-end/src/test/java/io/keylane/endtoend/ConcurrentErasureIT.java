@@ -1,0 +1,136 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import io.keylane.admin.ClusterClient;
+import io.keylane.s3server.LocalS3Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code state erase --no-wait} while other commands write or restore a savepoint, with an S3 server on loopback. */
+class ConcurrentErasureIT extends AccountClusterFixture {
+    private static final int RECORD_COUNT = 20;
+    private static final String BUCKET_SAVEPOINT = "s3://" + LocalS3Server.BUCKET + "/job/savepoint";
+
+    private record RunningCommand(Process process, Path logFile) {
+        void sendSignal(String signal) {
+            Keylane.sendSignal(signal, process.pid());
+        }
+
+        void requireSuccess() throws IOException, InterruptedException {
+            assertThat(process.waitFor(Keylane.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                    .isTrue();
+            assertThat(process.exitValue()).as(Files.readString(logFile)).isZero();
+        }
+    }
+
+    private final List<Process> processes = new ArrayList<>();
+    private final CompletableFuture<Boolean> uploadPermit = new CompletableFuture<>();
+    private LocalS3Server server;
+    private ClusterClient client;
+
+    @BeforeEach
+    void startProcesses() throws Exception {
+        server = new LocalS3Server(directory.resolveSibling("server"), Keylane.findFreePorts());
+        environment.putAll(server.getEnvironment());
+        startBulkJob(server, RECORD_COUNT);
+        client = cluster.createClient(BulkJob.NAME);
+    }
+
+    @AfterEach
+    void stopProcesses() throws Exception {
+        processes.forEach(Process::destroyForcibly);
+        uploadPermit.complete(true);
+        server.stopServer();
+    }
+
+    @Test
+    void restoresNoKeyThatWasErasedDuringSavepointOrRestore() throws Exception {
+        Path directorySavepoint = directory.resolveSibling("savepoint");
+        eraseKeyDuringSavepoints(0, directorySavepoint);
+        eraseKeyDuringRestore(1);
+        assertThat(exportKeys()).isEqualTo(listKeysFrom(2));
+
+        runCommand("savepoint restore --replace", directorySavepoint).requireSuccess();
+        assertThat(exportKeys()).isEqualTo(listKeysFrom(2));
+    }
+
+    /** The savepoint in the bucket has a checkpoint from before the deletion. The other one is listed, and may have none yet. */
+    private void eraseKeyDuringSavepoints(long key, Path directorySavepoint) throws Exception {
+        var uploadStart = new CompletableFuture<Boolean>();
+        server.setHook((objectKey, isWrite) -> {
+            if (objectKey.endsWith(".run")) {
+                uploadStart.complete(true);
+                uploadPermit.join();
+            }
+        });
+        RunningCommand bucketWriter = startCommand("savepoint create", BUCKET_SAVEPOINT);
+        RunningCommand directoryWriter = startCommand("savepoint create", directorySavepoint);
+        Keylane.waitUntil("the directory is listed", () -> client.listSavepoints(BulkJob.NAME).stream()
+                .anyMatch(location -> !location.path().equals(BUCKET_SAVEPOINT)));
+        directoryWriter.sendSignal("STOP");
+        Keylane.waitUntil("an upload has started", uploadStart::isDone);
+
+        RunningCommand erasure = startCommand("state erase --no-wait", BulkJob.OPERATOR, key);
+        waitUntilBlocked(erasure, "another command that ");
+        directoryWriter.sendSignal("CONT");
+        directoryWriter.requireSuccess();
+        waitUntilBlocked(erasure, "another command that writes " + BUCKET_SAVEPOINT);
+        uploadPermit.complete(true);
+        bucketWriter.requireSuccess();
+        erasure.requireSuccess();
+    }
+
+    /** The whole erasure runs after the restore has read the manifest, and before the coordinators know that restore. */
+    private void eraseKeyDuringRestore(long key) throws Exception {
+        var restore = new CompletableFuture<RunningCommand>();
+        server.takeSentBytes();
+        server.setHook((objectKey, isWrite) -> restore.join().sendSignal("STOP"));
+        restore.complete(startCommand("savepoint restore --replace", BUCKET_SAVEPOINT));
+        Keylane.waitUntil("the server has sent the manifest", () -> server.takeSentBytes() > 0);
+        server.setHook((objectKey, isWrite) -> {});
+
+        runCommand("state erase --no-wait", BulkJob.OPERATOR, key).requireSuccess();
+        restore.join().sendSignal("CONT");
+        restore.join().requireSuccess();
+    }
+
+    private static void waitUntilBlocked(RunningCommand command, String waitReason) {
+        Keylane.waitUntil(
+                "the command waits for " + waitReason,
+                () -> !command.process.isAlive()
+                        || contentOf(command.logFile.toFile()).contains(waitReason));
+    }
+
+    private RunningCommand startCommand(String command, Object... arguments) throws IOException {
+        Path logFile = directory.resolveSibling("command-" + processes.size() + ".log");
+        Process process = prepareCommand(command, arguments)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+        processes.add(process);
+        return new RunningCommand(process, logFile);
+    }
+
+    private List<Long> exportKeys() {
+        return runCommand("state export").parseJsonLines().stream()
+                .skip(1)
+                .map(line -> line.path("key").asLong())
+                .sorted()
+                .toList();
+    }
+
+    private static List<Long> listKeysFrom(long firstKey) {
+        return LongStream.range(firstKey, RECORD_COUNT).boxed().toList();
+    }
+}
