@@ -38,6 +38,11 @@ public final class KeylaneOptions {
     @Nullable
     Path cgroupParent;
 
+    @Option(
+            names = "--skip-cluster-metrics",
+            description = "Omits the figures that nodes report, for a distribution with another admin API.")
+    boolean skipsClusterMetrics;
+
     /** Throws if no memory cgroup can be created. */
     public MemoryCgroup createCgroup(int port, long limitBytes) throws IOException {
         return new MemoryCgroup(

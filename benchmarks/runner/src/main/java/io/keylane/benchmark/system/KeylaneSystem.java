@@ -8,6 +8,7 @@ import io.keylane.benchmark.lookup.LookupLoad;
 import io.keylane.benchmark.process.ChildProcess;
 import io.keylane.benchmark.process.CoreSet;
 import io.keylane.benchmark.process.MemoryCgroup;
+import io.keylane.benchmark.report.Metric;
 import io.keylane.benchmark.scenario.Case;
 import io.keylane.launcher.local.ClusterDirectory;
 import io.keylane.launcher.local.LocalCluster;
@@ -147,6 +148,17 @@ public final class KeylaneSystem implements MeasuredSystem {
 
     @Override
     public Monitor startMonitor() throws IOException {
+        if (options.skipsClusterMetrics) {
+            return new Monitor() {
+                @Override
+                public void takeSample() {}
+
+                @Override
+                public Map<Metric, Double> computeFigures(long eventCount) {
+                    return Map.of();
+                }
+            };
+        }
         List<NodeEndpoint> endpoints = cluster.readManifest().findNodes(Role.COORDINATOR).stream()
                 .map(node -> new NodeEndpoint(
                         node.name(),
