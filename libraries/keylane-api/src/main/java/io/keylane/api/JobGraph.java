@@ -1,5 +1,7 @@
 package io.keylane.api;
 
+import io.keylane.api.broadcast.BroadcastSource;
+import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
 import io.keylane.api.function.SideOutput;
@@ -24,6 +26,7 @@ public final class JobGraph {
     private final Set<String> names = new HashSet<>();
     private final Set<String> confirmedRemovals = new TreeSet<>();
     private final List<Destination> destinations = new ArrayList<>();
+    private final List<BroadcastState<?, ?>> broadcastStates = new ArrayList<>();
     private @Nullable List<GraphNode> finalNodes;
     private GraphInterceptor interceptor = GraphInterceptor.NONE;
     private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
@@ -77,6 +80,18 @@ public final class JobGraph {
                 this, addNode(List.of(), new Operation.Read<>(name, interceptor.interceptSource(name, source))), null);
     }
 
+    /** Adds a table that each worker holds completely, and that any keyed function can read as of a time. */
+    public <K extends Comparable<? super K>, V> BroadcastState<K, V> broadcast(String name, BroadcastSource<?, K, V> source) {
+        reserveName(name);
+        var state = new BroadcastState<>(name, broadcastStates.size(), interceptor.interceptBroadcast(name, source));
+        broadcastStates.add(state);
+        return state;
+    }
+
+    public List<BroadcastState<?, ?>> getBroadcastStates() {
+        return List.copyOf(broadcastStates);
+    }
+
     /**
      * Sets how far an event time may be ahead of the worker's clock and still advance the watermark. A later record is
      * processed and counted. Only input with simulated times needs more than the default of 10 minutes.
@@ -88,7 +103,6 @@ public final class JobGraph {
         maxEventTimeLead = lead;
     }
 
-    /** Saturates at {@link Long#MAX_VALUE}. */
     /**
      * Pauses each partition whose watermark is more than {@code drift} ahead of the job's. That bounds the state that waits for the
      * watermark in a backfill. It is off by default, because a silent partition without an idle timeout then stops all input, and event
@@ -105,6 +119,7 @@ public final class JobGraph {
         return maxWatermarkDrift;
     }
 
+    /** Saturates at {@link Long#MAX_VALUE}. */
     public long getMaxEventTimeLeadMillis() {
         return TimeUnit.MILLISECONDS.convert(maxEventTimeLead);
     }

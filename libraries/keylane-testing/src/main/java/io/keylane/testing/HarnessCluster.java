@@ -1,5 +1,6 @@
 package io.keylane.testing;
 
+import io.micrometer.core.instrument.Counter;
 import io.keylane.api.Job;
 import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorSettings;
@@ -156,6 +157,13 @@ final class HarnessCluster {
 
     List<RecordCount> getRecordCounts() {
         return Objects.requireNonNull(findJob()).recoveryPoint().getRecordCounts();
+    }
+
+    double countLateUpdates() {
+        return workerMeters.stream()
+                .flatMap(registry -> registry.find("keylane.broadcast.late.updates").counters().stream())
+                .mapToDouble(Counter::count)
+                .sum();
     }
 
     /** Returns the next checkpoint of the current workers. */

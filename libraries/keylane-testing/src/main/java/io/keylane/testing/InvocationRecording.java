@@ -1,5 +1,6 @@
 package io.keylane.testing;
 
+import io.keylane.api.broadcast.BroadcastReadException;
 import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.AsyncCallException;
 import io.keylane.api.function.Callback;
@@ -126,7 +127,7 @@ final class InvocationRecording<O> {
                     future.isRecorded = true;
                 }
                 return value;
-            } catch (AsyncCallException exception) {
+            } catch (AsyncCallException | BroadcastReadException exception) {
                 future.result = () -> {
                     throw exception;
                 };

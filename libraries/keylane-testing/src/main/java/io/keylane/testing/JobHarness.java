@@ -1,5 +1,9 @@
 package io.keylane.testing;
 
+import io.keylane.api.broadcast.BroadcastUpdate;
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.Map;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.RecordOutcome;
@@ -53,6 +57,28 @@ public final class JobHarness {
 
     public void addPartitionRecords(String sourceName, int partition, List<?> records) {
         connectors.getSource(sourceName).appendRecords(partition, records);
+    }
+
+    /** Like {@link #updateBroadcast(String, long, Map)} with one entry. A null {@code value} removes {@code key}. */
+    public void updateBroadcast(String stateName, long activationTimeMillis, Object key, @Nullable Object value) {
+        updateBroadcast(stateName, activationTimeMillis, Collections.singletonMap(key, value));
+    }
+
+    /**
+     * Processes the records so far, and then changes a broadcast state for reads from {@code activationTimeMillis} on. That time must be
+     * later than each read so far, as it is on a cluster.
+     */
+    public void updateBroadcast(String stateName, long activationTimeMillis, Map<?, ?> entries) {
+        MemorySource source = connectors.getBroadcastSource(stateName);
+        runUntilIdle();
+        source.appendRecords(0, entries.entrySet().stream()
+                .map(entry -> new BroadcastUpdate<Object, Object>(entry.getKey(), entry.getValue(), activationTimeMillis))
+                .toList());
+        runUntilIdle();
+        if (cluster.countLateUpdates() > 0) {
+            throw new IllegalArgumentException("activationTimeMillis=%d must be later than each earlier read of broadcast state '%s'"
+                    .formatted(activationTimeMillis, stateName));
+        }
     }
 
     /** Processes the records so far, raises the watermark of all partitions, and fires the timers that become due. */

@@ -1,5 +1,7 @@
 package io.keylane.testing;
 
+import io.keylane.api.broadcast.BroadcastUpdate;
+import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Sink;
@@ -28,6 +30,8 @@ final class MemoryConnectors {
 
     /** The names of the sources of the job's current version. */
     private final Set<String> sourceNames = new TreeSet<>();
+
+    private final Map<String, MemorySource> broadcastSources = new TreeMap<>();
 
     private int sinkCount;
 
@@ -66,6 +70,14 @@ final class MemoryConnectors {
         return Objects.requireNonNull(sources.get(name));
     }
 
+    MemorySource getBroadcastSource(String name) {
+        MemorySource source = broadcastSources.get(name);
+        if (source == null) {
+            throw new IllegalArgumentException("stateName='%s' is none of the job's broadcast states %s".formatted(name, broadcastSources.keySet()));
+        }
+        return source;
+    }
+
     List<MemorySource> getSources() {
         return sourceNames.stream().map(this::getSource).toList();
     }
@@ -96,6 +108,24 @@ final class MemoryConnectors {
                     sources.computeIfAbsent(name, unused -> new MemorySource(identity, partitionCount, errors));
             replacement.setIdleTimeout(Duration.ZERO);
             return (Source<T>) replacement;
+        }
+
+        @Override
+        public <K, V> BroadcastSource<?, K, V> interceptBroadcast(String name, BroadcastSource<?, K, V> source) {
+            MemorySource updates = broadcastSources.computeIfAbsent(name, unused -> new MemorySource(name, 1, errors));
+            updates.markBroadcast();
+            return new BroadcastSource<Object, K, V>() {
+                @Override
+                public Source<Object> getRecords() {
+                    return updates;
+                }
+
+                @Override
+                @SuppressWarnings("unchecked") // A value of another type fails in the function that reads it.
+                public BroadcastUpdate<K, V> decodeUpdate(Object record) {
+                    return (BroadcastUpdate<K, V>) record;
+                }
+            };
         }
 
         @Override

@@ -26,6 +26,7 @@ final class MemorySource implements Source<Object> {
 
     private long idleTimeoutMillis;
     private boolean hasEnded;
+    private boolean isBroadcast;
 
     MemorySource(String identity, int partitionCount, JobErrors errors) {
         this.identity = identity;
@@ -59,6 +60,11 @@ final class MemorySource implements Source<Object> {
 
     void setIdleTimeout(Duration idleTimeout) {
         idleTimeoutMillis = idleTimeout.toMillis();
+    }
+
+    /** Makes each reader declare, once it has no further record, that no record is missing at any time. */
+    void markBroadcast() {
+        isBroadcast = true;
     }
 
     void advanceClock(long durationMillis) {
@@ -98,6 +104,8 @@ final class MemorySource implements Source<Object> {
                     }
                     if (hasEnded && offsets[index] == endOffset) {
                         output.endPartition(partition);
+                    } else if (isBroadcast && offsets[index] == endOffset) {
+                        output.advanceWatermark(partition, Long.MAX_VALUE);
                     }
                 }
                 return recordCount;

@@ -1,5 +1,6 @@
 package io.keylane.testing;
 
+import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.serialization.Serializer;
@@ -73,6 +74,8 @@ final class ObjectSnapshot {
             entries.add(new Entry(path, String.valueOf(object)));
         } else if (object instanceof State<?> state) {
             entries.add(new Entry(path, state.getName()));
+        } else if (object instanceof BroadcastState<?, ?> state) {
+            entries.add(new Entry(path, state.name()));
         } else if (enclosingObjects.size() < MAX_DEPTH && enclosingObjects.add(object)) {
             addParts(path, object);
             enclosingObjects.remove(object);

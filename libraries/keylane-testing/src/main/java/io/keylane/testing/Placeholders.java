@@ -1,5 +1,6 @@
 package io.keylane.testing;
 
+import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.PartitionOffset;
@@ -34,6 +35,10 @@ public final class Placeholders {
                 return "a placeholder source of " + recordClass.getName();
             }
         };
+    }
+
+    public static <K, V> BroadcastSource<?, K, V> createBroadcastSource(Class<K> keyClass, Class<V> valueClass) {
+        return BroadcastSource.fromBounded(createSource(valueClass), keyClass::cast);
     }
 
     public static Sink<Object> createSink() {

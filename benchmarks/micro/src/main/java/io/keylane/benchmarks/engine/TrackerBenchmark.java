@@ -1,5 +1,6 @@
 package io.keylane.benchmarks.engine;
 
+import io.keylane.engine.broadcast.BroadcastWaits;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.Output;
@@ -76,6 +77,7 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final FunctionServices services = new FunctionServices(
             new CollectionCache(cache, client, CheckpointId.INITIAL, 0, new ScanBudget(0, 0)),
             new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false, new CallSlots()),
+new BroadcastWaits(List.of(), new SimulatedCluster(0).startNode("task").getMainLoop(), () -> 0),
             new TaskClock(System::currentTimeMillis),
             operatorWatermarks,
             new RecordCounter(System::currentTimeMillis),

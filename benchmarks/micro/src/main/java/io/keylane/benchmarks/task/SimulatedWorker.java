@@ -91,7 +91,7 @@ final class SimulatedWorker {
                     largeRecords,
                     new ReplayMarks(),
                     new RetainedCaches(),
-                    new CallSlots());
+                    new CallSlots(), List.of());
             tasks.add(new TaskFactory(
                             index,
                             assignment,

@@ -1,5 +1,7 @@
 package io.keylane.api.function;
 
+import io.keylane.api.broadcast.BroadcastReadException;
+import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
@@ -23,6 +25,19 @@ public interface StateReader {
 
     /** Requests the result of the accumulator; null if nothing was added. */
     <I, A, R> StateFuture<R> read(AggregatingState<I, A, R> state);
+
+    /**
+     * Requests the value that {@code key} has at {@code timeMillis}. The next callback waits until the worker has all updates that apply
+     * then. The result throws a {@link BroadcastReadException} for a time over 2 s ahead of the clock, or before the compacted history.
+     */
+    default <K extends Comparable<? super K>, V> StateFuture<V> read(BroadcastState<K, V> state, K key, long timeMillis) {
+        throw new UnsupportedOperationException(getClass().getName() + " does not implement broadcast state");
+    }
+
+    /** Like {@link #read(BroadcastState, Comparable, long)} for all entries, in key order. Each update rebuilds the shared map. */
+    default <K extends Comparable<? super K>, V> CollectionFuture<Map<K, V>> readAll(BroadcastState<K, V> state, long timeMillis) {
+        throw new UnsupportedOperationException(getClass().getName() + " does not implement broadcast state");
+    }
 
     /** Requests a page. {@link Page#next} of the previous page is the usual argument. */
     <E> CollectionFuture<Page<E>> readPage(PageRequest<E> request);

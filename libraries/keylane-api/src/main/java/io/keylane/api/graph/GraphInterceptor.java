@@ -1,5 +1,6 @@
 package io.keylane.api.graph;
 
+import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.connector.Source;
 import io.keylane.api.function.KeyedFunction;
@@ -11,6 +12,10 @@ public interface GraphInterceptor {
     GraphInterceptor NONE = new GraphInterceptor() {};
 
     default <T> Source<T> interceptSource(String name, Source<T> source) {
+        return source;
+    }
+
+    default <K, V> BroadcastSource<?, K, V> interceptBroadcast(String name, BroadcastSource<?, K, V> source) {
         return source;
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.engine.broadcast.BroadcastWaits;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.RecordCounter;
@@ -16,6 +17,7 @@ import io.keylane.engine.timer.TaskClock;
 public final class FunctionServices {
     final CollectionCache collections;
     final CallScheduler calls;
+    final BroadcastWaits broadcasts;
     final TaskClock clock;
     final OperatorWatermarks watermarks;
     final RecordCounter counter;
@@ -27,6 +29,7 @@ public final class FunctionServices {
     public FunctionServices(
             CollectionCache collections,
             CallScheduler calls,
+            BroadcastWaits broadcasts,
             TaskClock clock,
             OperatorWatermarks watermarks,
             RecordCounter counter,
@@ -37,6 +40,7 @@ public final class FunctionServices {
         this.largeRecords = largeRecords;
         this.collections = collections;
         this.calls = calls;
+        this.broadcasts = broadcasts;
         this.clock = clock;
         this.watermarks = watermarks;
         this.counter = counter;
@@ -49,6 +53,10 @@ public final class FunctionServices {
 
     public CallScheduler getCalls() {
         return calls;
+    }
+
+    public BroadcastWaits getBroadcasts() {
+        return broadcasts;
     }
 
     /** Returns how often a processing-time timer was set, or a timer has set an event-time timer. */

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
@@ -52,6 +53,17 @@ class RequestReader implements StateReader {
             A accumulator = stored.get();
             return accumulator == null ? null : state.getFold().getResult(accumulator);
         };
+    }
+
+    @Override
+    public final <K extends Comparable<? super K>, V> StateFuture<V> read(BroadcastState<K, V> state, K key, long timeMillis) {
+        return new BroadcastRead<>(getInvocation(), loader, services.broadcasts, state, Objects.requireNonNull(key, "key"), timeMillis);
+    }
+
+    @Override
+    public final <K extends Comparable<? super K>, V> CollectionFuture<Map<K, V>> readAll(BroadcastState<K, V> state, long timeMillis) {
+        var read = new BroadcastRead<Map<K, V>>(getInvocation(), loader, services.broadcasts, state, null, timeMillis);
+        return () -> Objects.requireNonNull(read.get());
     }
 
     @Override

@@ -164,6 +164,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             parts.overloads.close();
             parts.state.collections.getScanBudget().releasePermit();
             parts.services.getCalls().close();
+            parts.services.getBroadcasts().close();
             parts.meters.removeMeters();
             try {
                 parts.input.closeSources();

@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.broadcast.BroadcastWaits;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.flow.DrainBudget;
 import io.keylane.engine.flow.EffectBudget;
@@ -71,6 +72,7 @@ final class TaskComponents {
         services = new FunctionServices(
                 state.collections,
                 new CallScheduler(loop, !environment.isWarmUp(), environment.callSlots()),
+new BroadcastWaits(environment.broadcastTables(), loop, environment.wallClockMillis()),
                 clock,
                 state.watermarks,
                 state.counter,

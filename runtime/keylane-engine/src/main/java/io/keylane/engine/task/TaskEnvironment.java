@@ -1,5 +1,7 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.broadcast.BroadcastTable;
+import java.util.List;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.flow.EffectBudget;
@@ -21,4 +23,4 @@ public record TaskEnvironment(
         ReplayMarks replayMarks,
 
         RetainedCaches caches,
-        CallSlots callSlots) {}
+        CallSlots callSlots, List<BroadcastTable> broadcastTables) {}

@@ -1,5 +1,8 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.broadcast.BroadcastState;
+import java.util.stream.Stream;
+import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
@@ -25,6 +28,7 @@ import java.util.stream.Collectors;
 /**
  * A job that is ready to run on one worker.
  *
+ * @param sharedArguments what all workers must agree on besides the graph, including the identities of the broadcast sources
  * @param graphs one per task slot, with open sinks; a slot's loop uses its graph in all attempts
  * @param discoveryGraph a graph that no task uses, whose sources and sinks discover partitions
  * @param startPositions each source partition, at the offset where a new job starts
@@ -61,7 +65,7 @@ public record PreparedJob(
         openSinks(discoveryGraph);
         return new PreparedJob(
                 job.getName(),
-                List.copyOf(job.selectSharedArguments(arguments)),
+                Stream.concat(job.selectSharedArguments(arguments).stream(), BroadcastTables.discoverIdentities(discoveryGraph).stream()).toList(),
                 List.copyOf(graphs),
                 discoveryGraph,
                 startPositions,
@@ -94,6 +98,9 @@ public record PreparedJob(
         }
         for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
             outage = outage.isEmpty() ? read.source().describeOutage() : outage;
+        }
+        for (BroadcastState<?, ?> state : discoveryGraph.getBroadcastStates()) {
+            outage = outage.isEmpty() ? state.source().getRecords().describeOutage() : outage;
         }
         return outage.isEmpty() ? outage : RedactedException.limitLength(outage);
     }

@@ -170,7 +170,7 @@ final class TaskHandle {
                 largeRecords,
                 context.replayMarks(),
                 context.caches().get(slotIndex),
-                new CallSlots());
+                new CallSlots(), context.broadcasts().getTables());
         var factory = new TaskFactory(
                 taskIndex,
                 assignment,

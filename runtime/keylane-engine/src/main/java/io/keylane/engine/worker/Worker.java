@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.flow.EffectBudget;
@@ -112,7 +113,7 @@ public final class Worker implements MessageHandler {
                 taskLoops,
                 new EffectBudget(settings.maxEffectBytes(), job.graphs().size(), settings.heapBytes()),
                 settings,
-                registry);
+                registry, new BroadcastTables(job.discoveryGraph().getBroadcastStates()));
         this.transport = environment.getTransport();
         this.link = new CoordinatorLink(environment, coordinators, this::createReports);
         host = new AttemptHost(link::scheduleReport, this::handleExchangeMessage);
@@ -146,8 +147,15 @@ public final class Worker implements MessageHandler {
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
     }
 
-    /** Becomes the transport's handler and starts to register. */
+    /** Loads the broadcast states first, so that no checkpoint waits for that. */
     public void start() {
+        context.broadcasts().start(context.environment(), context.registry(), this::startRegistration, reason -> {
+            close();
+            onRefusal.accept(reason);
+        });
+    }
+
+    private void startRegistration() {
         link.start();
         transport.setHandler(this);
         link.repeatAction(context.settings().reportIntervalNanos(), this::sendHeartbeat);
@@ -187,6 +195,7 @@ public final class Worker implements MessageHandler {
             link.close();
             health.close();
             offsetReporter.close();
+            context.broadcasts().close();
             endAttempt();
             context.taskLoops().forEach(EventLoop::shutDown);
             if (guest != null) {

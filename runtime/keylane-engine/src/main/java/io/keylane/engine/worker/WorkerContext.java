@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.api.connector.Destination;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.flow.EffectBudget;
@@ -28,6 +29,7 @@ record WorkerContext(
 
         WorkerSettings settings,
         MeterRegistry registry,
+        BroadcastTables broadcasts,
         List<RetainedCaches> caches) {
 
     WorkerContext(
@@ -37,7 +39,7 @@ record WorkerContext(
             List<TimedLoop> taskLoops,
             EffectBudget effectBudget,
             WorkerSettings settings,
-            MeterRegistry registry) {
+            MeterRegistry registry, BroadcastTables broadcasts) {
         this(
                 environment,
                 job,
@@ -47,7 +49,7 @@ record WorkerContext(
                 effectBudget,
                 new ReplayMarks(),
                 settings,
-                registry,
+                registry, broadcasts,
                 Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());
     }
 
@@ -58,6 +60,6 @@ record WorkerContext(
     /** Returns a context on the same task slots, whose messages, output and meters are separate. */
     WorkerContext createIsolatedContext(Environment newEnvironment, List<Destination> newDestinations) {
         return new WorkerContext(
-                newEnvironment, job, newDestinations, taskLoops, effectBudget, settings, new CompositeMeterRegistry());
+                newEnvironment, job, newDestinations, taskLoops, effectBudget, settings, new CompositeMeterRegistry(), broadcasts);
     }
 }

@@ -1,0 +1,79 @@
+package io.keylane.engine.broadcast;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.broadcast.BroadcastState;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The broadcast states of one worker. They outlive its attempts, and no checkpoint includes them. Thread ownership: the main loop. */
+public final class BroadcastTables {
+    private final List<BroadcastState<?, ?>> states;
+    private final List<BroadcastTable> tables;
+    private final List<BroadcastFollower<?>> followers = new ArrayList<>();
+    private int loadedCount;
+    private boolean isClosed;
+
+    /** No task may use the sources of {@code states}. */
+    public BroadcastTables(List<BroadcastState<?, ?>> states) {
+        this.states = states;
+        tables = states.stream().map(state -> new BroadcastTable(state.name())).toList();
+    }
+
+    /** Checks the broadcast sources of {@code graph}, and describes what all workers must agree on. It blocks. */
+    public static List<String> discoverIdentities(JobGraph graph) {
+        List<String> identities = new ArrayList<>();
+        for (BroadcastState<?, ?> state : graph.getBroadcastStates()) {
+            state.source().discoverHistoryMillis();
+            identities.add("broadcast %s %d".formatted(state.name(), state.source().getActivationDelayMillis()));
+            state.source().getRecords().discoverPartitions().stream()
+                    .map(PartitionOffset::identity)
+                    .distinct()
+                    .forEach(identities::add);
+        }
+        return identities;
+    }
+
+    /** Runs {@code onLoaded} once each table has the records that exist now. {@code onFailure} gets the reason if one cannot continue. */
+    public void start(Environment environment, MeterRegistry registry, Runnable onLoaded, Consumer<String> onFailure) {
+        if (states.isEmpty()) {
+            onLoaded.run();
+        }
+        EventLoop mainLoop = environment.getMainLoop();
+        var listener = new BroadcastFollower.Listener(
+                () -> mainLoop.execute(() -> {
+                    if (++loadedCount == states.size() && !isClosed) {
+                        onLoaded.run();
+                    }
+                }),
+                reason -> mainLoop.execute(() -> {
+                    if (!isClosed) {
+                        onFailure.accept(reason);
+                    }
+                }));
+        for (BroadcastState<?, ?> state : states) {
+            followers.add(new BroadcastFollower<>(
+                    state.source(),
+                    tables.get(state.index()),
+                    environment.createLoop("broadcast-" + state.index()),
+                    environment::getEpochMillis,
+                    registry,
+                    listener));
+        }
+        followers.forEach(BroadcastFollower::start);
+    }
+
+    /** Returns the tables by {@link BroadcastState#index}. Any thread may call it. */
+    public List<BroadcastTable> getTables() {
+        return tables;
+    }
+
+    public void close() {
+        isClosed = true;
+        followers.forEach(BroadcastFollower::close);
+    }
+}
