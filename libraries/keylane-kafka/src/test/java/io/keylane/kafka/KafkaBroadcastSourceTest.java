@@ -1,0 +1,64 @@
+package io.keylane.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.broadcast.BroadcastSource;
+import io.keylane.api.broadcast.BroadcastUpdate;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.serialization.Serializers;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+class KafkaBroadcastSourceTest extends BrokerFixture {
+    @Test
+    void namesSettingsThatDefaultTopicLacks() {
+        assertThatThrownBy(createSource(topic)::discoverHistoryMillis)
+                .isExactlyInstanceOf(ConnectorException.class)
+                .hasMessageEndingWith("Set message.timestamp.type=LogAppendTime,cleanup.policy=compact,min.compaction.lag.ms=604800000");
+    }
+
+    @Test
+    void hasHistoryOfCompactionLag() {
+        broker.createTopic(
+                "compacted",
+                Map.of("message.timestamp.type", "LogAppendTime", "cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"));
+
+        assertThat(createSource("compacted").discoverHistoryMillis()).isEqualTo(3_600_000);
+    }
+
+    @Test
+    void hasUnlimitedHistoryUntilRecordsAreDeleted() throws Exception {
+        broker.createTopic("retained", Map.of("message.timestamp.type", "LogAppendTime", "retention.ms", "-1"));
+        broker.produceRecords(List.of(new ProducerRecord<>("retained", "key", "value")));
+        assertThat(createSource("retained").discoverHistoryMillis()).isEqualTo(BroadcastSource.UNLIMITED_HISTORY);
+
+        broker.deleteRecords(new TopicPartition("retained", 0), 1);
+
+        assertThatThrownBy(createSource("retained")::discoverHistoryMillis).hasMessageContaining("has deleted its first records");
+    }
+
+    @Test
+    void decodesValuesTombstonesAndInvalidRecords() {
+        byte[] key = "clé".getBytes(UTF_8);
+
+        assertThat(decodeRecord(key, Serializers.LONG.toBytes(7L))).isEqualTo(new BroadcastUpdate<>("clé", 7L, -1));
+        assertThat(decodeRecord(key, null)).isEqualTo(new BroadcastUpdate<>("clé", null, -1));
+        assertThat(decodeRecord(key, new byte[3]).key()).isEqualTo("clé");
+        assertThat(decodeRecord(key, new byte[3]).failure()).isNotNull();
+        assertThat(decodeRecord(null, new byte[8]).failure()).hasMessage("The record has no key");
+    }
+
+    private BroadcastUpdate<String, Long> decodeRecord(byte[] key, byte[] value) {
+        return createSource(topic).decodeUpdate(new ConsumerRecord<>(topic, 0, 0, key, value));
+    }
+
+    private KafkaBroadcastSource<String, Long> createSource(String name) {
+        return KafkaBroadcastSource.create(cluster, name, Serializers.STRING, Serializers.LONG);
+    }
+}
