@@ -81,7 +81,8 @@ public final class JobGraph {
     }
 
     /** Adds a table that each worker holds completely, and that any keyed function can read as of a time. */
-    public <K extends Comparable<? super K>, V> BroadcastState<K, V> broadcast(String name, BroadcastSource<?, K, V> source) {
+    public <K extends Comparable<? super K>, V> BroadcastState<K, V> broadcast(
+            String name, BroadcastSource<?, K, V> source) {
         reserveName(name);
         var state = new BroadcastState<>(name, broadcastStates.size(), interceptor.interceptBroadcast(name, source));
         broadcastStates.add(state);

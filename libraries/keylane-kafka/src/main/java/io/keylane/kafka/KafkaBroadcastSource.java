@@ -37,7 +37,11 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
     private final KafkaSource records;
 
     private KafkaBroadcastSource(
-            KafkaCluster cluster, String topic, Serializer<K> keyFormat, Serializer<V> valueFormat, Duration activationDelay) {
+            KafkaCluster cluster,
+            String topic,
+            Serializer<K> keyFormat,
+            Serializer<V> valueFormat,
+            Duration activationDelay) {
         this.cluster = cluster;
         this.topic = topic;
         this.keyFormat = keyFormat;
@@ -95,9 +99,8 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
     @Override
     public long discoverHistoryMillis() {
         Map<String, String> config = SharedClients.forProperties(cluster.getProperties())
-                .runRequests(
-                        "read the settings of topic '%s'".formatted(topic),
-                        retries -> new ClusterAdmin(retries).describeTopicConfig(topic));
+                .runRequests("read the settings of topic '%s'".formatted(topic), retries -> new ClusterAdmin(retries)
+                        .describeTopicConfig(topic));
         long historyMillis = parseHistoryMillis(config);
         if (historyMillis == UNLIMITED_HISTORY
                 && records.discoverPartitions().stream().anyMatch(start -> start.offset() > 0)) {

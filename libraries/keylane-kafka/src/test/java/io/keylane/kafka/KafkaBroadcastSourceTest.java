@@ -20,14 +20,21 @@ class KafkaBroadcastSourceTest extends BrokerFixture {
     void namesSettingsThatDefaultTopicLacks() {
         assertThatThrownBy(createSource(topic)::discoverHistoryMillis)
                 .isExactlyInstanceOf(ConnectorException.class)
-                .hasMessageEndingWith("Set message.timestamp.type=LogAppendTime,cleanup.policy=compact,min.compaction.lag.ms=604800000");
+                .hasMessageEndingWith(
+                        "Set message.timestamp.type=LogAppendTime,cleanup.policy=compact,min.compaction.lag.ms=604800000");
     }
 
     @Test
     void hasHistoryOfCompactionLag() {
         broker.createTopic(
                 "compacted",
-                Map.of("message.timestamp.type", "LogAppendTime", "cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"));
+                Map.of(
+                        "message.timestamp.type",
+                        "LogAppendTime",
+                        "cleanup.policy",
+                        "compact",
+                        "min.compaction.lag.ms",
+                        "3600000"));
 
         assertThat(createSource("compacted").discoverHistoryMillis()).isEqualTo(3_600_000);
     }
@@ -40,7 +47,8 @@ class KafkaBroadcastSourceTest extends BrokerFixture {
 
         broker.deleteRecords(new TopicPartition("retained", 0), 1);
 
-        assertThatThrownBy(createSource("retained")::discoverHistoryMillis).hasMessageContaining("has deleted its first records");
+        assertThatThrownBy(createSource("retained")::discoverHistoryMillis)
+                .hasMessageContaining("has deleted its first records");
     }
 
     @Test

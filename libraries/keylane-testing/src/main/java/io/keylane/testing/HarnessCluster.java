@@ -1,6 +1,5 @@
 package io.keylane.testing;
 
-import io.micrometer.core.instrument.Counter;
 import io.keylane.api.Job;
 import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorSettings;
@@ -22,6 +21,7 @@ import io.keylane.storage.latency.LatencyEnvironment;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;

@@ -1,16 +1,16 @@
 package io.keylane.testing;
 
-import io.keylane.api.broadcast.BroadcastUpdate;
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import java.util.Map;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.broadcast.BroadcastUpdate;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.protocol.RecordCount;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a job on a simulated cluster on the calling thread, with its sources and sinks replaced by memory. The workers,
@@ -71,13 +71,17 @@ public final class JobHarness {
     public void updateBroadcast(String stateName, long activationTimeMillis, Map<?, ?> entries) {
         MemorySource source = connectors.getBroadcastSource(stateName);
         runUntilIdle();
-        source.appendRecords(0, entries.entrySet().stream()
-                .map(entry -> new BroadcastUpdate<Object, Object>(entry.getKey(), entry.getValue(), activationTimeMillis))
-                .toList());
+        source.appendRecords(
+                0,
+                entries.entrySet().stream()
+                        .map(entry -> new BroadcastUpdate<Object, Object>(
+                                entry.getKey(), entry.getValue(), activationTimeMillis))
+                        .toList());
         runUntilIdle();
         if (cluster.countLateUpdates() > 0) {
-            throw new IllegalArgumentException("activationTimeMillis=%d must be later than each earlier read of broadcast state '%s'"
-                    .formatted(activationTimeMillis, stateName));
+            throw new IllegalArgumentException(
+                    "activationTimeMillis=%d must be later than each earlier read of broadcast state '%s'"
+                            .formatted(activationTimeMillis, stateName));
         }
     }
 

@@ -1,9 +1,9 @@
 package io.keylane.testing;
 
-import io.keylane.api.broadcast.BroadcastUpdate;
-import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.broadcast.BroadcastSource;
+import io.keylane.api.broadcast.BroadcastUpdate;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.connector.Source;
 import io.keylane.api.function.KeyedFunction;
@@ -73,7 +73,8 @@ final class MemoryConnectors {
     MemorySource getBroadcastSource(String name) {
         MemorySource source = broadcastSources.get(name);
         if (source == null) {
-            throw new IllegalArgumentException("stateName='%s' is none of the job's broadcast states %s".formatted(name, broadcastSources.keySet()));
+            throw new IllegalArgumentException("stateName='%s' is none of the job's broadcast states %s"
+                    .formatted(name, broadcastSources.keySet()));
         }
         return source;
     }

@@ -1,9 +1,11 @@
 package io.keylane.testing;
 
+import io.keylane.api.broadcast.BroadcastState;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +27,15 @@ final class Proxies {
 
     /** Default methods that only combine other methods run on the proxy. {@code handler} receives all other calls. */
     static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-        InvocationHandler dispatcher =
-                (proxy, method, arguments) -> method.isDefault() && !OVERRIDDEN_NAMES.contains(method.getName())
-                        ? InvocationHandler.invokeDefault(proxy, method, arguments)
-                        : handler.invoke(proxy, method, arguments);
+        InvocationHandler dispatcher = (proxy, method, arguments) -> method.isDefault() && !isOverridden(method)
+                ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                : handler.invoke(proxy, method, arguments);
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, dispatcher));
+    }
+
+    private static boolean isOverridden(Method method) {
+        return OVERRIDDEN_NAMES.contains(method.getName())
+                || List.of(method.getParameterTypes()).contains(BroadcastState.class);
     }
 
     /** Throws the method's own exception. */

@@ -15,13 +15,18 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BroadcastStateTest {
-    private final JobHarness harness = JobHarness.builder(new GraphJob(graph -> GraphJob.keyEvents(GraphJob.readTimedEvents(graph, "events"))
-                    .process("limit", new LimitFunction(graph.broadcast("limits", Placeholders.createBroadcastSource(String.class, Integer.class))))
-                    .writeTo(Placeholders.createSink())))
+    private final JobHarness harness = JobHarness.builder(
+                    new GraphJob(graph -> GraphJob.keyEvents(GraphJob.readTimedEvents(graph, "events"))
+                            .process(
+                                    "limit",
+                                    new LimitFunction(graph.broadcast(
+                                            "limits", Placeholders.createBroadcastSource(String.class, Integer.class))))
+                            .writeTo(Placeholders.createSink())))
             .start();
 
     /** Emits the key's limit for a record, and all limits in a timer 1,000 ms later. */
-    private record LimitFunction(BroadcastState<String, Integer> limits) implements KeyedFunction<String, Event, String> {
+    private record LimitFunction(BroadcastState<String, Integer> limits)
+            implements KeyedFunction<String, Event, String> {
         @Override
         public List<State<?>> getStates() {
             return List.of();
@@ -63,7 +68,8 @@ class BroadcastStateTest {
     void refusesUpdateThatPrecedesRead() {
         harness.addRecords("events", new Event("a", 20));
 
-        assertThatThrownBy(() -> harness.updateBroadcast("limits", 20, "a", 1)).hasMessageContaining("activationTimeMillis=20");
+        assertThatThrownBy(() -> harness.updateBroadcast("limits", 20, "a", 1))
+                .hasMessageContaining("activationTimeMillis=20");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.keylane.benchmarks.engine;
 
-import io.keylane.engine.broadcast.BroadcastWaits;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.Output;
@@ -24,6 +23,7 @@ import io.keylane.engine.flow.DrainBudget;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlows;
+import io.keylane.engine.keyed.BroadcastWaits;
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyMonitor;
@@ -77,7 +77,8 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final FunctionServices services = new FunctionServices(
             new CollectionCache(cache, client, CheckpointId.INITIAL, 0, new ScanBudget(0, 0)),
             new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false, new CallSlots()),
-new BroadcastWaits(List.of(), new SimulatedCluster(0).startNode("task").getMainLoop(), () -> 0),
+            new BroadcastWaits(
+                    List.of(), new SimulatedCluster(0).startNode("task").getMainLoop(), () -> 0),
             new TaskClock(System::currentTimeMillis),
             operatorWatermarks,
             new RecordCounter(System::currentTimeMillis),

@@ -91,7 +91,8 @@ final class SimulatedWorker {
                     largeRecords,
                     new ReplayMarks(),
                     new RetainedCaches(),
-                    new CallSlots(), List.of());
+                    new CallSlots(),
+                    List.of());
             tasks.add(new TaskFactory(
                             index,
                             assignment,

@@ -17,7 +17,9 @@ public interface BroadcastSource<T, K, V> {
 
     /** Returns the records of a bounded source by key. Each applies from its {@code activationTimeMillis} until the next of its key. */
     static <K, V> BroadcastSource<V, K, V> fromBounded(
-            Source<V> source, Function<? super V, ? extends K> keySelector, ToLongFunction<? super V> activationTimeMillis) {
+            Source<V> source,
+            Function<? super V, ? extends K> keySelector,
+            ToLongFunction<? super V> activationTimeMillis) {
         return new BroadcastSource<>() {
             @Override
             public Source<V> getRecords() {
@@ -26,7 +28,8 @@ public interface BroadcastSource<T, K, V> {
 
             @Override
             public BroadcastUpdate<K, V> decodeUpdate(V record) {
-                return new BroadcastUpdate<>(keySelector.apply(record), record, activationTimeMillis.applyAsLong(record));
+                return new BroadcastUpdate<>(
+                        keySelector.apply(record), record, activationTimeMillis.applyAsLong(record));
             }
         };
     }

@@ -8,4 +8,5 @@ import io.keylane.api.JobGraph;
  *
  * @param index the position in {@link JobGraph#getBroadcastStates}
  */
-public record BroadcastState<K extends Comparable<? super K>, V>(String name, int index, BroadcastSource<?, K, V> source) {}
+public record BroadcastState<K extends Comparable<? super K>, V>(
+        String name, int index, BroadcastSource<?, K, V> source) {}

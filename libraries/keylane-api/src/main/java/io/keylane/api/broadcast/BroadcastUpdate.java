@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the record is invalid, or null. An invalid record is logged and counted, and changes no value
  */
 public record BroadcastUpdate<K, V>(
-        @Nullable K key, @Nullable V value, long timeMillis, @Nullable RuntimeException failure) {
+        @Nullable K key,
+        @Nullable V value,
+        long timeMillis,
+        @Nullable RuntimeException failure) {
     public BroadcastUpdate {
         if (key == null && failure == null) {
             throw new IllegalArgumentException("The key of a broadcast update must not be null");

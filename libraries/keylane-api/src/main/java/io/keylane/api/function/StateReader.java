@@ -30,12 +30,14 @@ public interface StateReader {
      * Requests the value that {@code key} has at {@code timeMillis}. The next callback waits until the worker has all updates that apply
      * then. The result throws a {@link BroadcastReadException} for a time over 2 s ahead of the clock, or before the compacted history.
      */
-    default <K extends Comparable<? super K>, V> StateFuture<V> read(BroadcastState<K, V> state, K key, long timeMillis) {
+    default <K extends Comparable<? super K>, V> StateFuture<V> read(
+            BroadcastState<K, V> state, K key, long timeMillis) {
         throw new UnsupportedOperationException(getClass().getName() + " does not implement broadcast state");
     }
 
     /** Like {@link #read(BroadcastState, Comparable, long)} for all entries, in key order. Each update rebuilds the shared map. */
-    default <K extends Comparable<? super K>, V> CollectionFuture<Map<K, V>> readAll(BroadcastState<K, V> state, long timeMillis) {
+    default <K extends Comparable<? super K>, V> CollectionFuture<Map<K, V>> readAll(
+            BroadcastState<K, V> state, long timeMillis) {
         throw new UnsupportedOperationException(getClass().getName() + " does not implement broadcast state");
     }
 

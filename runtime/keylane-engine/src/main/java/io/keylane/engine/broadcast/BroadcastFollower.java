@@ -72,7 +72,9 @@ final class BroadcastFollower<T> {
         delayMillis = source.getActivationDelayMillis();
         nextOpenNanos = loop.getNanos();
         nextWarningNanos = nextOpenNanos + WARNING_INTERVAL_NANOS;
-        Gauge.builder("keylane.broadcast.keys", table::getKeyCount).tag("state", table.getName()).register(registry);
+        Gauge.builder("keylane.broadcast.keys", table::getKeyCount)
+                .tag("state", table.getName())
+                .register(registry);
         Gauge.builder("keylane.broadcast.lag.seconds", () -> computeLagMillis() / 1000.0)
                 .tag("state", table.getName())
                 .register(registry);
@@ -121,7 +123,8 @@ final class BroadcastFollower<T> {
     private void openReader() {
         hasAddedPartitions = false;
         table.setHistoryMillis(source.discoverHistoryMillis());
-        List<PartitionOffset> offsets = applier.addPartitions(source.getRecords().discoverPartitions());
+        List<PartitionOffset> offsets =
+                applier.addPartitions(source.getRecords().discoverPartitions());
         source.getRecords().setAlignment(new Alignment(offsets.size()));
         reader = source.getRecords().openReader(offsets, this::schedulePoll);
     }

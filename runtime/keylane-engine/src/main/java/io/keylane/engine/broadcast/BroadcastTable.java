@@ -3,7 +3,7 @@ package io.keylane.engine.broadcast;
 import io.keylane.api.broadcast.BroadcastReadException;
 import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.engine.broadcast.KeyVersions.Marker;
-import java.time.Instant;
+import io.keylane.engine.keyed.VersionedTable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: for a time from {@code historyStartMillis} to {@code completeTimeMillis}, a read depends only on the log and that time.
  */
-public final class BroadcastTable {
+final class BroadcastTable implements VersionedTable {
     /** Records arrive out of order, so their times alternate between the intervals around an activation. */
     private static final int MAX_SNAPSHOT_COUNT = 4;
 
@@ -49,15 +49,17 @@ public final class BroadcastTable {
         this.name = name;
     }
 
+    @Override
     public String getName() {
         return name;
     }
 
-    /** Returns whether the table has all updates that apply at {@code timeMillis}. It must precede each read. */
+    @Override
     public boolean isCompleteAt(long timeMillis) {
         return timeMillis <= completeTimeMillis;
     }
 
+    @Override
     public @Nullable Object readValue(Object key, long timeMillis) {
         KeyVersions versions = versionsByKey.get(key);
         Object value = versions == null ? Marker.ABSENT : versions.findValue(timeMillis);
@@ -65,7 +67,7 @@ public final class BroadcastTable {
         return resolveMarker(value);
     }
 
-    /** Returns an unmodifiable map that iterates in the order of its keys. */
+    @Override
     public Map<Object, Object> readEntries(long timeMillis) {
         Snapshot snapshot = findOrCreateSnapshot(timeMillis);
         finishRead(timeMillis);
@@ -105,7 +107,8 @@ public final class BroadcastTable {
         }
         // A snapshot of dropped history is wrong, and must not be cached.
         finishRead(timeMillis);
-        return new Snapshot(currentCount, startMillis, endMillis, Collections.unmodifiableMap(new LinkedHashMap<>(entries)));
+        return new Snapshot(
+                currentCount, startMillis, endMillis, Collections.unmodifiableMap(new LinkedHashMap<>(entries)));
     }
 
     /** Follows the lookup, because {@code historyStartMillis} rises before the versions are dropped. */
@@ -113,8 +116,8 @@ public final class BroadcastTable {
         long startMillis = historyStartMillis;
         if (timeMillis < startMillis) {
             throw new BroadcastReadException(
-                    "Cannot read broadcast state '%s' at time=%s, because its compacted history starts at %s"
-                            .formatted(name, Instant.ofEpochMilli(timeMillis), Instant.ofEpochMilli(startMillis)));
+                    "Cannot read broadcast state '%s' at timeMillis=%d, because its compacted history starts at %d"
+                            .formatted(name, timeMillis, startMillis));
         }
         if (timeMillis > maxReadTimeMillis.get()) {
             maxReadTimeMillis.accumulateAndGet(timeMillis, Math::max);
@@ -146,7 +149,8 @@ public final class BroadcastTable {
                         ? new KeyVersions(timeMillis, partition, value, null)
                         : former.addVersion(timeMillis, partition, value));
         if (isCompacted() && (former != null || value == Marker.ABSENT)) {
-            replacements.add(new Replacement(Math.max(timeMillis, former == null ? timeMillis : former.timeMillis()), key));
+            replacements.add(
+                    new Replacement(Math.max(timeMillis, former == null ? timeMillis : former.timeMillis()), key));
         }
         updateCount.incrementAndGet();
         long readMillis = maxReadTimeMillis.get();

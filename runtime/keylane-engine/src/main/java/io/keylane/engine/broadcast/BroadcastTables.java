@@ -3,6 +3,7 @@ package io.keylane.engine.broadcast;
 import io.keylane.api.JobGraph;
 import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.engine.keyed.VersionedTable;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,7 +30,8 @@ public final class BroadcastTables {
         List<String> identities = new ArrayList<>();
         for (BroadcastState<?, ?> state : graph.getBroadcastStates()) {
             state.source().discoverHistoryMillis();
-            identities.add("broadcast %s %d".formatted(state.name(), state.source().getActivationDelayMillis()));
+            identities.add(
+                    "broadcast %s %d".formatted(state.name(), state.source().getActivationDelayMillis()));
             state.source().getRecords().discoverPartitions().stream()
                     .map(PartitionOffset::identity)
                     .distinct()
@@ -68,8 +70,8 @@ public final class BroadcastTables {
     }
 
     /** Returns the tables by {@link BroadcastState#index}. Any thread may call it. */
-    public List<BroadcastTable> getTables() {
-        return tables;
+    public List<VersionedTable> getTables() {
+        return List.copyOf(tables);
     }
 
     public void close() {

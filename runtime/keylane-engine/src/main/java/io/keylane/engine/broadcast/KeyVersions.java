@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  * The versions of one key, ordered by activation time and partition, so that the order in which partitions are read has no effect. The
  * newest is inline, because most keys have only that one. One thread writes, and any thread reads.
  */
-record KeyVersions(long timeMillis, int partition, Object value, @Nullable ConcurrentSkipListMap<Position, Object> older) {
+record KeyVersions(
+        long timeMillis,
+        int partition,
+        Object value,
+        @Nullable ConcurrentSkipListMap<Position, Object> older) {
     /** The values that are not the job's. */
     enum Marker {
         ABSENT,
@@ -46,7 +50,8 @@ record KeyVersions(long timeMillis, int partition, Object value, @Nullable Concu
         if (readTimeMillis >= timeMillis) {
             return value;
         }
-        Map.Entry<Position, Object> version = older == null ? null : older.floorEntry(Position.createLast(readTimeMillis));
+        Map.Entry<Position, Object> version =
+                older == null ? null : older.floorEntry(Position.createLast(readTimeMillis));
         return version == null ? Marker.ABSENT : version.getValue();
     }
 

@@ -9,7 +9,6 @@ import io.keylane.engine.broadcast.KeyVersions.Marker;
 import io.keylane.engine.keyed.RedactedException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,7 +42,10 @@ final class UpdateApplier<T> implements SourceOutput<T> {
     private final Map<Integer, Partition> partitions = new TreeMap<>();
 
     UpdateApplier(
-            BroadcastSource<T, ?, ?> source, BroadcastTable table, LongSupplier wallClockMillis, MeterRegistry registry) {
+            BroadcastSource<T, ?, ?> source,
+            BroadcastTable table,
+            LongSupplier wallClockMillis,
+            MeterRegistry registry) {
         this.source = source;
         this.table = table;
         this.wallClockMillis = wallClockMillis;
@@ -61,7 +63,10 @@ final class UpdateApplier<T> implements SourceOutput<T> {
         }
         return partitions.entrySet().stream()
                 .map(entry -> new PartitionOffset(
-                        entry.getKey(), entry.getValue().identity, entry.getValue().offset, entry.getValue().generation))
+                        entry.getKey(),
+                        entry.getValue().identity,
+                        entry.getValue().offset,
+                        entry.getValue().generation))
                 .toList();
     }
 
@@ -78,12 +83,16 @@ final class UpdateApplier<T> implements SourceOutput<T> {
 
     boolean hasReached(Map<Integer, LongSupplier> endOffsets) {
         return endOffsets.entrySet().stream()
-                .allMatch(entry -> getPartition(entry.getKey()).offset >= entry.getValue().getAsLong());
+                .allMatch(entry ->
+                        getPartition(entry.getKey()).offset >= entry.getValue().getAsLong());
     }
 
     /** Returns the lowest watermark that the reader has declared. That of an ended partition is {@link Long#MAX_VALUE}. */
     long getWatermark() {
-        return partitions.values().stream().mapToLong(partition -> partition.watermark).min().orElse(Long.MAX_VALUE);
+        return partitions.values().stream()
+                .mapToLong(partition -> partition.watermark)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     @Override
@@ -115,7 +124,7 @@ final class UpdateApplier<T> implements SourceOutput<T> {
                     "Broadcast state '{}' was already read at or after the activation time {} of partition={}, offset={}, so a replay may"
                             + " differ. The clocks of the source and of this worker may differ by at most {} ms",
                     table.getName(),
-                    Instant.ofEpochMilli(activationMillis),
+                    activationMillis,
                     partition,
                     offset,
                     BroadcastFollower.computeMaxSkewMillis(delayMillis));
@@ -134,7 +143,8 @@ final class UpdateApplier<T> implements SourceOutput<T> {
     public void advanceOffset(int partition, long nextOffset) {
         Partition state = getPartition(partition);
         if (nextOffset > state.offset && table.isCompacted()) {
-            // A removed record cannot be distinguished from a transaction marker. The second delay covers the skew of the clocks.
+            // A removed record cannot be distinguished from a transaction marker. The second delay covers the skew of
+            // the clocks.
             state.hasGap = true;
             table.raiseHistoryStart(table.computeCompactionLimit(wallClockMillis.getAsLong()) + 2 * delayMillis);
         }

@@ -1,4 +1,4 @@
-/** Broadcast state: the worker's copy of each log, and the reads that wait for it. */
+/** Broadcast state: the worker's copy of each log. */
 @NullMarked
 package io.keylane.engine.broadcast;
 

@@ -3,14 +3,12 @@ package io.keylane.engine.keyed;
 import io.keylane.api.broadcast.BroadcastReadException;
 import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.state.StateFuture;
-import io.keylane.engine.broadcast.BroadcastTable;
-import io.keylane.engine.broadcast.BroadcastWaits;
 import org.jspecify.annotations.Nullable;
 
 /** A read of a broadcast state. It counts as outstanding until the worker's table is complete at its time. */
 final class BroadcastRead<V> implements StateFuture<V> {
     private final Invocation invocation;
-    private final BroadcastTable table;
+    private final VersionedTable table;
 
     /** Null for all entries. */
     private final @Nullable Object key;

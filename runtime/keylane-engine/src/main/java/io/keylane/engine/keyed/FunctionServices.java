@@ -1,6 +1,5 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.engine.broadcast.BroadcastWaits;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.RecordCounter;

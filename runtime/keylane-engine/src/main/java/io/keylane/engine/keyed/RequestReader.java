@@ -56,12 +56,15 @@ class RequestReader implements StateReader {
     }
 
     @Override
-    public final <K extends Comparable<? super K>, V> StateFuture<V> read(BroadcastState<K, V> state, K key, long timeMillis) {
-        return new BroadcastRead<>(getInvocation(), loader, services.broadcasts, state, Objects.requireNonNull(key, "key"), timeMillis);
+    public final <K extends Comparable<? super K>, V> StateFuture<V> read(
+            BroadcastState<K, V> state, K key, long timeMillis) {
+        return new BroadcastRead<>(
+                getInvocation(), loader, services.broadcasts, state, Objects.requireNonNull(key, "key"), timeMillis);
     }
 
     @Override
-    public final <K extends Comparable<? super K>, V> CollectionFuture<Map<K, V>> readAll(BroadcastState<K, V> state, long timeMillis) {
+    public final <K extends Comparable<? super K>, V> CollectionFuture<Map<K, V>> readAll(
+            BroadcastState<K, V> state, long timeMillis) {
         var read = new BroadcastRead<Map<K, V>>(getInvocation(), loader, services.broadcasts, state, null, timeMillis);
         return () -> Objects.requireNonNull(read.get());
     }

@@ -1,11 +1,11 @@
 package io.keylane.engine.task;
 
-import io.keylane.engine.broadcast.BroadcastWaits;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.flow.DrainBudget;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlows;
+import io.keylane.engine.keyed.BroadcastWaits;
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyMonitor;
@@ -72,7 +72,7 @@ final class TaskComponents {
         services = new FunctionServices(
                 state.collections,
                 new CallScheduler(loop, !environment.isWarmUp(), environment.callSlots()),
-new BroadcastWaits(environment.broadcastTables(), loop, environment.wallClockMillis()),
+                new BroadcastWaits(environment.broadcastTables(), loop, environment.wallClockMillis()),
                 clock,
                 state.watermarks,
                 state.counter,

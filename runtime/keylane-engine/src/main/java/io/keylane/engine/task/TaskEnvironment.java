@@ -1,12 +1,12 @@
 package io.keylane.engine.task;
 
-import io.keylane.engine.broadcast.BroadcastTable;
-import java.util.List;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.engine.flow.ReplayMarks;
+import io.keylane.engine.keyed.VersionedTable;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,4 +23,5 @@ public record TaskEnvironment(
         ReplayMarks replayMarks,
 
         RetainedCaches caches,
-        CallSlots callSlots, List<BroadcastTable> broadcastTables) {}
+        CallSlots callSlots,
+        List<VersionedTable> broadcastTables) {}

@@ -96,7 +96,8 @@ final class GuestLane {
                     new EffectBudget(settings.maxEffectBytes(), job.graphs().size(), settings.heapBytes()),
                     settings.withTaskLimits(
                             limits.withStateCacheBytes(Math.max(1, limits.stateCacheBytes() / CACHE_DIVISOR))),
-                    hostContext.registry(), hostContext.broadcasts());
+                    hostContext.registry(),
+                    hostContext.broadcasts());
             offsetReporter = new OffsetReporter(context);
         }
         return context;

@@ -1,10 +1,8 @@
 package io.keylane.engine.worker;
 
-import io.keylane.api.broadcast.BroadcastState;
-import java.util.stream.Stream;
-import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.KeyMovement;
@@ -12,6 +10,7 @@ import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
+import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
@@ -24,6 +23,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A job that is ready to run on one worker.
@@ -65,7 +65,10 @@ public record PreparedJob(
         openSinks(discoveryGraph);
         return new PreparedJob(
                 job.getName(),
-                Stream.concat(job.selectSharedArguments(arguments).stream(), BroadcastTables.discoverIdentities(discoveryGraph).stream()).toList(),
+                Stream.concat(
+                                job.selectSharedArguments(arguments).stream(),
+                                BroadcastTables.discoverIdentities(discoveryGraph).stream())
+                        .toList(),
                 List.copyOf(graphs),
                 discoveryGraph,
                 startPositions,

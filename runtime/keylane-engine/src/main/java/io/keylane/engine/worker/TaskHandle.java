@@ -170,7 +170,8 @@ final class TaskHandle {
                 largeRecords,
                 context.replayMarks(),
                 context.caches().get(slotIndex),
-                new CallSlots(), context.broadcasts().getTables());
+                new CallSlots(),
+                context.broadcasts().getTables());
         var factory = new TaskFactory(
                 taskIndex,
                 assignment,

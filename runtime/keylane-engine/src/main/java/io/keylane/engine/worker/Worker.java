@@ -1,7 +1,7 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.Failure;
@@ -113,7 +113,8 @@ public final class Worker implements MessageHandler {
                 taskLoops,
                 new EffectBudget(settings.maxEffectBytes(), job.graphs().size(), settings.heapBytes()),
                 settings,
-                registry, new BroadcastTables(job.discoveryGraph().getBroadcastStates()));
+                registry,
+                new BroadcastTables(job.discoveryGraph().getBroadcastStates()));
         this.transport = environment.getTransport();
         this.link = new CoordinatorLink(environment, coordinators, this::createReports);
         host = new AttemptHost(link::scheduleReport, this::handleExchangeMessage);

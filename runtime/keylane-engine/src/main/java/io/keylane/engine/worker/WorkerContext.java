@@ -1,7 +1,7 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.api.connector.Destination;
+import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.ReplayMarks;
@@ -39,7 +39,8 @@ record WorkerContext(
             List<TimedLoop> taskLoops,
             EffectBudget effectBudget,
             WorkerSettings settings,
-            MeterRegistry registry, BroadcastTables broadcasts) {
+            MeterRegistry registry,
+            BroadcastTables broadcasts) {
         this(
                 environment,
                 job,
@@ -49,7 +50,8 @@ record WorkerContext(
                 effectBudget,
                 new ReplayMarks(),
                 settings,
-                registry, broadcasts,
+                registry,
+                broadcasts,
                 Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());
     }
 
@@ -60,6 +62,13 @@ record WorkerContext(
     /** Returns a context on the same task slots, whose messages, output and meters are separate. */
     WorkerContext createIsolatedContext(Environment newEnvironment, List<Destination> newDestinations) {
         return new WorkerContext(
-                newEnvironment, job, newDestinations, taskLoops, effectBudget, settings, new CompositeMeterRegistry(), broadcasts);
+                newEnvironment,
+                job,
+                newDestinations,
+                taskLoops,
+                effectBudget,
+                settings,
+                new CompositeMeterRegistry(),
+                broadcasts);
     }
 }

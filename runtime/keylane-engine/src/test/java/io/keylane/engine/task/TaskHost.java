@@ -61,7 +61,8 @@ final class TaskHost {
                 largeRecords,
                 cluster.replayMarks.get(),
                 new RetainedCaches(),
-                new CallSlots(), List.of());
+                new CallSlots(),
+                List.of());
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
         for (ExchangeEnd end : exchangeEnds) {

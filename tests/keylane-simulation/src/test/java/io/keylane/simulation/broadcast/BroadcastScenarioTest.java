@@ -45,7 +45,8 @@ class BroadcastScenarioTest {
 
         assertThat(decideAt(rules.getClockMillis())).isEqualTo("old{limit=old}");
         assertThat(cluster.getJobRecord().attempt().workers()).hasSize(2);
-        cluster.simulation.runUntil(() -> cluster.getJobRecord().attempt().workers().size() == 3, Duration.ofMinutes(1));
+        cluster.simulation.runUntil(
+                () -> cluster.getJobRecord().attempt().workers().size() == 3, Duration.ofMinutes(1));
     }
 
     @Test

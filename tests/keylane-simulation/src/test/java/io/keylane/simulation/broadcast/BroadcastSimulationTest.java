@@ -34,7 +34,8 @@ class BroadcastSimulationTest {
         RandomGenerator random = cluster.simulation.createRandom();
         cluster.isChained = random.nextInt(4) == 0;
         cluster.hasLocalRecovery = random.nextBoolean();
-        cluster.rules.skewMillis = random.nextLong(-RuleLog.ACTIVATION_DELAY_MILLIS / 3, RuleLog.ACTIVATION_DELAY_MILLIS / 3);
+        cluster.rules.skewMillis =
+                random.nextLong(-RuleLog.ACTIVATION_DELAY_MILLIS / 3, RuleLog.ACTIVATION_DELAY_MILLIS / 3);
         // These records leave the history during the faults.
         for (int step = 0; step < 40; step++) {
             appendRule(cluster, random, false);
@@ -47,7 +48,8 @@ class BroadcastSimulationTest {
         for (int step = 0; step < STEP_COUNT; step++) {
             for (int count = random.nextInt(4); count > 0; count--) {
                 long leadMillis = random.nextInt(20) == 0 ? random.nextLong(-3000, 1500) : -random.nextLong(100);
-                cluster.appendPayment("card-" + random.nextInt(20), selectKey(random), cluster.rules.getClockMillis() + leadMillis);
+                cluster.appendPayment(
+                        "card-" + random.nextInt(20), selectKey(random), cluster.rules.getClockMillis() + leadMillis);
             }
             if (random.nextInt(4) == 0) {
                 appendRule(cluster, random, true);
@@ -59,7 +61,9 @@ class BroadcastSimulationTest {
             cluster.simulation.runFor(STEP);
         }
 
-        assertThat(cluster.waitForOutput().stream().sorted()).containsExactlyElementsOf(cluster.replayPayments().stream().sorted().toList());
+        assertThat(cluster.waitForOutput().stream().sorted())
+                .containsExactlyElementsOf(
+                        cluster.replayPayments().stream().sorted().toList());
         assertThat(cluster.sumCounters("keylane.broadcast.late.updates")).isZero();
     }
 
@@ -75,14 +79,17 @@ class BroadcastSimulationTest {
     }
 
     private static void injectFault(RuleCluster cluster, RandomGenerator random) {
-        List<WorkerProcess> running = cluster.startedWorkers.stream().filter(worker -> !worker.node().isCrashed()).toList();
+        List<WorkerProcess> running = cluster.startedWorkers.stream()
+                .filter(worker -> !worker.node().isCrashed())
+                .toList();
         WorkerProcess worker = running.get(random.nextInt(running.size()));
         switch (random.nextInt(8)) {
             case 0, 1 -> cluster.startWorker(random.nextInt(RuleCluster.MAX_WORKER_COUNT), 1 + random.nextInt(2));
             case 2 -> cluster.killWorker(1 + random.nextInt(RuleCluster.MAX_WORKER_COUNT - 1));
             case 3 -> {
                 worker.node().setPaused(true);
-                cluster.simulation.schedule(random.nextLong(3_000_000_000L), () -> worker.node().setPaused(false));
+                cluster.simulation.schedule(
+                        random.nextLong(3_000_000_000L), () -> worker.node().setPaused(false));
             }
             case 4, 5 -> worker.connection().stallEndMillis = cluster.rules.getClockMillis() + random.nextLong(7000);
             case 6 -> worker.connection().failsNextPoll = true;

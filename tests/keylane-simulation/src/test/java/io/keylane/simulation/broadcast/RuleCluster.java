@@ -2,6 +2,7 @@ package io.keylane.simulation.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.testing.SimulatedLog;
@@ -11,7 +12,6 @@ import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
 import io.keylane.engine.worker.WorkerSettings;
-import io.keylane.coordinator.CheckpointMode;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -56,19 +56,32 @@ final class RuleCluster {
         log.startCoordinator(
                 simulation.startNode("coordinator"),
                 new CoordinatorSettings(
-                        8, 2, 3, CoordinatorSettings.Checkpoints.DEFAULTS.withMode(mode), CoordinatorSettings.Timeouts.DEFAULTS));
+                        8,
+                        2,
+                        3,
+                        CoordinatorSettings.Checkpoints.DEFAULTS.withMode(mode),
+                        CoordinatorSettings.Timeouts.DEFAULTS));
         for (int index = 0; index < 3; index++) {
             SimulatedNode node = simulation.startNode("storage-" + index);
             var disk = new SimulatedDisk();
             node.getMainLoop()
-                    .execute(new StorageNode(node, COORDINATORS, "", StorageSettings.DEFAULT, disk, disk, new SimpleMeterRegistry())::start);
+                    .execute(
+                            new StorageNode(
+                                    node,
+                                    COORDINATORS,
+                                    "",
+                                    StorageSettings.DEFAULT,
+                                    disk,
+                                    disk,
+                                    new SimpleMeterRegistry())::start);
         }
     }
 
     /** Replaces a running worker with that index. */
     WorkerProcess startWorker(int index, int taskCount) {
         killWorker(index);
-        var process = new WorkerProcess(simulation.startNode("worker-" + index), rules.new Connection(), new SimpleMeterRegistry());
+        var process = new WorkerProcess(
+                simulation.startNode("worker-" + index), rules.new Connection(), new SimpleMeterRegistry());
         var job = new RuleJob(input, process.connection(), destination, isChained);
         var worker = new Worker(
                 process.node(),
@@ -106,7 +119,9 @@ final class RuleCluster {
     List<String> waitForOutput() {
         while (getOutput().size() < payments.size()) {
             simulation.runFor(Duration.ofMillis(50));
-            assertThat(simulation.getNanos()).as("the virtual time").isLessThan(Duration.ofMinutes(10).toNanos());
+            assertThat(simulation.getNanos())
+                    .as("the virtual time")
+                    .isLessThan(Duration.ofMinutes(10).toNanos());
         }
         return getOutput();
     }
@@ -114,16 +129,19 @@ final class RuleCluster {
     List<String> replayPayments() {
         return payments.stream()
                 .map(payment -> {
-                    String decision = rules.replayRules(payment.timeMillis() - RuleJob.RULE_AGE_MILLIS).get(payment.ruleKey())
+                    String decision = rules.replayRules(payment.timeMillis() - RuleJob.RULE_AGE_MILLIS)
+                                    .get(payment.ruleKey())
                             + rules.replayRules(payment.timeMillis());
-                    return payment.withDecision(payment.sequence(), decision.repeat(isChained ? 2 : 1)).formatLine();
+                    return payment.withDecision(payment.sequence(), decision.repeat(isChained ? 2 : 1))
+                            .formatLine();
                 })
                 .toList();
     }
 
     double sumCounters(String name) {
         return startedWorkers.stream()
-                .mapToDouble(worker -> worker.meters().counter(name, "state", "rules").count())
+                .mapToDouble(worker ->
+                        worker.meters().counter(name, "state", "rules").count())
                 .sum();
     }
 

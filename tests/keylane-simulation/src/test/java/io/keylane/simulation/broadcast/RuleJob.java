@@ -18,7 +18,8 @@ import io.keylane.engine.model.EncodingSink;
 import java.util.List;
 
 /** Decides on each payment with one rule, which its body reads, and with all rules, which its callback reads. */
-record RuleJob(Source<Payment> payments, BroadcastSource<?, String, String> rules, Destination destination, boolean isChained)
+record RuleJob(
+        Source<Payment> payments, BroadcastSource<?, String, String> rules, Destination destination, boolean isChained)
         implements Job {
     static final String NAME = "rules";
     static final String REFUSED = "refused";
@@ -52,10 +53,12 @@ record RuleJob(Source<Payment> payments, BroadcastSource<?, String, String> rule
             stream = stream.keyBy(Payment::card, Serializers.STRING, Serializers.forRecord(Payment.class))
                     .process(name, function);
         }
-        stream.writeTo(new EncodingSink<Payment>(destination, (payment, writer) -> writer.writeUtf8(payment.formatLine())));
+        stream.writeTo(
+                new EncodingSink<Payment>(destination, (payment, writer) -> writer.writeUtf8(payment.formatLine())));
     }
 
-    private record DecisionFunction(BroadcastState<String, String> rules) implements KeyedFunction<String, Payment, Payment> {
+    private record DecisionFunction(BroadcastState<String, String> rules)
+            implements KeyedFunction<String, Payment, Payment> {
         @Override
         public List<State<?>> getStates() {
             return List.of(COUNT);

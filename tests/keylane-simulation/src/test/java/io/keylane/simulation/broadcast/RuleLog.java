@@ -100,7 +100,8 @@ final class RuleLog {
         @Override
         public BroadcastUpdate<String, String> decodeUpdate(Entry entry) {
             return INVALID_VALUE.equals(entry.value())
-                    ? new BroadcastUpdate<>(entry.key(), null, entry.appendMillis(), new InvalidRecordException("invalid"))
+                    ? new BroadcastUpdate<>(
+                            entry.key(), null, entry.appendMillis(), new InvalidRecordException("invalid"))
                     : new BroadcastUpdate<>(entry.key(), entry.value(), entry.appendMillis());
         }
 
@@ -128,7 +129,9 @@ final class RuleLog {
 
         @Override
         public SourceReader<Entry> openReader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
-            return new Reader(startOffsets.stream().mapToInt(start -> (int) start.offset()).toArray());
+            return new Reader(startOffsets.stream()
+                    .mapToInt(start -> (int) start.offset())
+                    .toArray());
         }
 
         private final class Reader implements SourceReader<Entry> {
@@ -147,9 +150,12 @@ final class RuleLog {
                     throw new IllegalStateException("The connection was reset");
                 }
                 int recordCount = 0;
-                for (int step = 0; step < offsets.length && recordCount == 0 && getClockMillis() >= stallEndMillis; step++) {
+                for (int step = 0;
+                        step < offsets.length && recordCount == 0 && getClockMillis() >= stallEndMillis;
+                        step++) {
                     partition = (partition + 1) % offsets.length;
-                    while (recordCount < 3 && offsets[partition] < partitions.get(partition).size()) {
+                    while (recordCount < 3
+                            && offsets[partition] < partitions.get(partition).size()) {
                         int offset = offsets[partition]++;
                         Entry entry = partitions.get(partition).get(offset);
                         if (entry != null) {

@@ -1,9 +1,8 @@
-package io.keylane.engine.broadcast;
+package io.keylane.engine.keyed;
 
 import io.keylane.api.broadcast.BroadcastReadException;
 import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.protocol.runtime.EventLoop;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -20,7 +19,7 @@ public final class BroadcastWaits {
 
     private record Wait(long timeMillis, Runnable onComplete) {}
 
-    private final List<BroadcastTable> tables;
+    private final List<VersionedTable> tables;
     private final EventLoop loop;
     private final LongSupplier wallClockMillis;
 
@@ -29,7 +28,7 @@ public final class BroadcastWaits {
 
     private boolean isPollScheduled;
 
-    public BroadcastWaits(List<BroadcastTable> tables, EventLoop loop, LongSupplier wallClockMillis) {
+    public BroadcastWaits(List<VersionedTable> tables, EventLoop loop, LongSupplier wallClockMillis) {
         this.tables = tables;
         this.loop = loop;
         this.wallClockMillis = wallClockMillis;
@@ -38,11 +37,12 @@ public final class BroadcastWaits {
                 .toList();
     }
 
-    public BroadcastTable getTable(BroadcastState<?, ?> state) {
-        BroadcastTable table = state.index() < tables.size() ? tables.get(state.index()) : null;
+    public VersionedTable getTable(BroadcastState<?, ?> state) {
+        VersionedTable table = state.index() < tables.size() ? tables.get(state.index()) : null;
         if (table == null || !table.getName().equals(state.name())) {
             throw new IllegalArgumentException(
-                    "The broadcast state '%s' is not a result of this job's JobGraph.broadcast".formatted(state.name()));
+                    "The broadcast state '%s' is not a result of this job's JobGraph.broadcast"
+                            .formatted(state.name()));
         }
         return table;
     }
@@ -53,12 +53,8 @@ public final class BroadcastWaits {
         return timeMillis <= nowMillis + MAX_LEAD_MILLIS
                 ? null
                 : new BroadcastReadException(
-                        "Cannot read broadcast state '%s' at time=%s, which is over %d ms ahead of the worker's clock of %s"
-                                .formatted(
-                                        state.name(),
-                                        Instant.ofEpochMilli(timeMillis),
-                                        MAX_LEAD_MILLIS,
-                                        Instant.ofEpochMilli(nowMillis)));
+                        "Cannot read broadcast state '%s' at timeMillis=%d, which is over %d ms ahead of the worker's clock of %d"
+                                .formatted(state.name(), timeMillis, MAX_LEAD_MILLIS, nowMillis));
     }
 
     /** Runs {@code onComplete} in a later action of the loop, once the table is complete at {@code timeMillis}. */
@@ -82,7 +78,8 @@ public final class BroadcastWaits {
         isPollScheduled = false;
         for (int index = 0; index < queues.size(); index++) {
             PriorityQueue<Wait> queue = queues.get(index);
-            while (!queue.isEmpty() && tables.get(index).isCompleteAt(queue.element().timeMillis())) {
+            while (!queue.isEmpty()
+                    && tables.get(index).isCompleteAt(queue.element().timeMillis())) {
                 queue.remove().onComplete().run();
             }
             if (!queue.isEmpty()) {
