@@ -76,7 +76,7 @@ These changes and the stall buffers ran alternately with 0.3.0, on a machine of 
 The remaining cost seems to be instructions, spread over many small steps per read and write.
 
 - The first `SegmentBuilder` created each `Segment`, and so its checksum, before it filled the array. Only the cluster simulation noticed. `TaskCluster` now checks checksums.
-- Seed 720625 of `TaskPropertyTest` fails with and without these changes. [It still does](#seed-720625).
+- [Seed 720625](#seed-720625) of `TaskPropertyTest` failed with and without these changes.
 
 ## A second pass: batches and the cache
 
@@ -127,11 +127,11 @@ The hot key has 80% of these events. **Only the reads have clearly fallen.** The
 
 ## Seed 720625
 
-`TaskPropertyTest` still fails with `-Dseeds=720625`. Its tasks have no input windows, so one key with hundreds of sessions causes a rollback, which the test does not permit.
+This seed of `TaskPropertyTest` once did not drain an epoch within 30 simulated minutes. All timers of one key joined that epoch, and each scanned its collection, one entry per 40 ms.
+The collection cache had 3,750 bytes, so the view was unloaded, and each scan passed again over the entries that earlier timers had deleted and storage still had.
 
-With the rollback permitted, one epoch does not drain within 30 simulated minutes. All timers of the key join that epoch, and each scans its collection, one entry per 40 ms.
-Timers keep finishing, but the last ones need over 100 scans each. The probable cause, from the code: the collection cache has 3,750 bytes, so the view is unloaded, and each scan passes again over the entries
-that earlier timers have deleted and storage still has. Keeping the end of a view's empty prefix while it has recent writes should make that linear. It was not built.
+The seed stopped stalling through other changes, so it proves nothing about that cause. A view now keeps the end of its empty prefix while it has recent writes.
+`TaskCollectionTest.doesNotRescanRemovedPrefixOfUnloadedMap` shows the effect: 302 removals of a map's first entry take 302 scans instead of 392. Storage drops the deleted entries at each checkpoint, which limits the difference.
 
 ## Next steps
 

@@ -9,3 +9,5 @@
 | 991001 | No end within 30 simulated minutes | 2,806 timers and 329 records, with a budget of five pending ones, and scans of up to 60 ms that return one element each. It commits output throughout, and now ends after 29 minutes. | The limit stays. The test now also fails after 5 minutes without a callback or committed output. |
 
 **Test.** `TaskPropertyTest.matchesSynchronousInterpreterWithSlowKey` runs the four seeds, and only it accepts a rollback. A first version accepted one in every seed, and had no total limit; a review restored both checks. `BackpressureScenarioTest.doesNotRollBackForLateTimersOfOneRecord` fails if timers count.
+
+**Later seeds.** 424 and 679 failed like 991093, because the harness lacked input windows. From seed 300 on, it now runs the worker's `InputWindows` and `OutputCredits`, and accepts no rollback. The two seeds also run without windows, in the test for slow keys.

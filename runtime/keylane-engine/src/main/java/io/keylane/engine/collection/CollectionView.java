@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code recentWrites} has each write after the floor of the outstanding scan and of any later scan, apart from
  *       those that precede a recorded clearing.
  *   <li>The loaded ranges do not change while a scan is outstanding, so its page overlaps none.
+ *   <li>Each entry of the collection below {@code emptyPrefixEnd} is expired at {@code emptyPrefixExpiry}.
  * </ul>
  */
 public final class CollectionView {
@@ -71,6 +72,11 @@ public final class CollectionView {
     /** The epoch of a clearing that a scan may lack. Until it is released, {@code recentWrites} is the whole collection. */
     private long clearEpoch = NO_EPOCH;
 
+    /** Survives unloading, so that readers do not rescan the deleted entries that storage has until they are committed. */
+    private byte[] emptyPrefixEnd = KeyRange.FIRST_KEY;
+
+    private long emptyPrefixExpiry = Long.MIN_VALUE;
+
     CollectionView(CollectionId id) {
         this.id = id;
     }
@@ -83,7 +89,28 @@ public final class CollectionView {
         return ranges.isEmpty() ? 0 : VIEW_OVERHEAD_BYTES + id.prefix.length + ranges.getByteCount() + entryBytes;
     }
 
+    /** Returns {@code range} without the first keys that are known to have no live entry at {@code watermark}. It may be empty. */
+    KeyRange skipEmptyPrefix(KeyRange range, long watermark) {
+        return emptyPrefixExpiry <= watermark && KeyRange.compareKeys(range.fromKey(), emptyPrefixEnd) < 0
+                ? new KeyRange(emptyPrefixEnd, range.toKey())
+                : range;
+    }
+
+    private void extendEmptyPrefix() {
+        KeyRange loaded = ranges.findLoadedPart(new KeyRange(emptyPrefixEnd, KeyRange.END_KEY), false);
+        if (loaded == null) {
+            return;
+        }
+        byte[] firstKey = entries.ceilingKey(emptyPrefixEnd);
+        byte[] endKey = firstKey != null && loaded.containsKey(firstKey) ? firstKey : loaded.toKey();
+        if (KeyRange.compareKeys(emptyPrefixEnd, endKey) < 0) {
+            emptyPrefixEnd = endKey;
+            emptyPrefixExpiry = Math.max(emptyPrefixExpiry, droppedExpiry);
+        }
+    }
+
     void unloadEntries() {
+        extendEmptyPrefix();
         entries.clear();
         droppedExpiry = Long.MIN_VALUE;
         entryBytes = 0;
@@ -113,6 +140,9 @@ public final class CollectionView {
 
     void recordWrite(byte[] key, @Nullable Cell cell, long epoch) {
         recentWrites.put(key, new Write(cell, epoch));
+        if (cell != null && KeyRange.compareKeys(key, emptyPrefixEnd) < 0) {
+            emptyPrefixEnd = key;
+        }
         if (ranges.containsKey(key)) {
             setEntry(key, cell);
         }

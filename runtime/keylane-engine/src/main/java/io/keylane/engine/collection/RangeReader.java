@@ -69,9 +69,14 @@ public final class RangeReader {
         }
         visit.reservation().addScannedBytes(view.scannedBytes);
         view.scannedBytes = 0;
-        KeyRange loaded = view.ranges.findLoadedPart(unvisitedRange, isDescending);
-        if (view.droppedExpiry <= watermark && loaded != null) {
-            visitLoadedEntries(view, loaded, watermark);
+        unvisitedRange = view.skipEmptyPrefix(unvisitedRange, watermark);
+        if (unvisitedRange.isEmpty()) {
+            neededCount = 0;
+        } else {
+            KeyRange loaded = view.ranges.findLoadedPart(unvisitedRange, isDescending);
+            if (view.droppedExpiry <= watermark && loaded != null) {
+                visitLoadedEntries(view, loaded, watermark);
+            }
         }
         if (neededCount == 0) {
             view.wasRead = true;

@@ -55,6 +55,9 @@ final class TaskCluster {
     /** Applies from the next attempt on. */
     EffectBudget effectBudget = new EffectBudget(Long.MAX_VALUE, 1);
 
+    /** Applies from the next attempt on. Without them, only {@code outputCreditBytes} limits what a task receives. */
+    boolean hasInputWindows;
+
     /** By default, each task of each attempt stands for a new process. */
     Supplier<ReplayMarks> replayMarks = ReplayMarks::new;
 

@@ -84,6 +84,26 @@ class TaskCollectionTest {
         assertThat(scenario.readStoredEntries()).isEmpty();
     }
 
+    /** Storage has each removed entry until the checkpoint, and the cache is too small to keep the loaded range. */
+    @Test
+    void doesNotRescanRemovedPrefixOfUnloadedMap() {
+        int removalCount = 300;
+        TaskScenario scenario = startWithStoredMap(TaskLimits.createDefault(4000));
+        long requestCount = countRequests(scenario);
+
+        IntStream.range(0, removalCount).forEach(index -> scenario.sendEvent("key", 0, "poll"));
+        scenario.sendEvent("key", 7, "put");
+        scenario.sendEvent("key", 0, "poll");
+        scenario.sendEvent("key", 0, "poll");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs)
+                .isEqualTo(IntStream.concat(IntStream.range(0, removalCount), IntStream.of(7, removalCount))
+                        .mapToObj(Integer::toString)
+                        .toList());
+        assertThat(countRequests(scenario) - requestCount).isLessThanOrEqualTo(scenario.outputs.size());
+    }
+
     @Test
     void servesBusyKeyFromOneScan() {
         TaskScenario scenario = new TaskScenario(new LambdaFunction<>(List.of(LIST), (event, reader) -> {
@@ -160,12 +180,28 @@ class TaskCollectionTest {
         assertThat(scenario.runUntilFailure().message()).contains("use continueWith");
     }
 
-    /** An event's text is "fill", "clear", "seek" (to its time) or the map key at which an iteration stops. */
     private static TaskScenario startWithStoredMap() {
+        return startWithStoredMap(TaskLimits.createDefault(100_000));
+    }
+
+    /**
+     * An event's text is "fill", "clear", "put" or "seek" (with its time as the map key), "poll" (which removes the first entry) or
+     * the map key at which an iteration stops.
+     */
+    private static TaskScenario startWithStoredMap(TaskLimits limits) {
         LambdaFunction<String> function = new LambdaFunction<>(List.of(MAP), (event, reader) -> switch (event.text()) {
             case "fill" ->
                 context -> IntStream.range(0, ELEMENT_COUNT).forEach(index -> context.put(MAP, index, "value"));
             case "clear" -> context -> context.clear(MAP);
+            case "put" -> context -> context.put(MAP, (int) event.timeMillis(), "value");
+            case "poll" -> {
+                var page = reader.readPage(MAP, 1);
+                yield context -> {
+                    int mapKey = page.get().elements().get(0).getKey();
+                    context.remove(MAP, mapKey);
+                    context.emit(Integer.toString(mapKey));
+                };
+            }
             case "seek" -> {
                 var page = reader.readPageFrom(MAP, (int) event.timeMillis(), 1);
                 yield context ->
@@ -173,7 +209,7 @@ class TaskCollectionTest {
             }
             default -> visitEntries(event, reader);
         });
-        TaskScenario scenario = new TaskScenario(function, TaskLimits.createDefault(100_000), TaskTiming.DEFAULT);
+        TaskScenario scenario = new TaskScenario(function, limits, TaskTiming.DEFAULT);
         scenario.sendEvent("key", 0, "fill");
         scenario.commitInput();
         scenario.cluster.startAttempt(1);

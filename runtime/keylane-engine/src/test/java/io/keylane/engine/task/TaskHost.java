@@ -6,6 +6,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
+import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.LargeRecordBudget;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
@@ -18,8 +19,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Stands in for a worker with one task. Its channels keep the order of each sender, and nothing more. */
 final class TaskHost {
@@ -66,6 +69,16 @@ final class TaskHost {
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
         for (ExchangeEnd end : exchangeEnds) {
+            if (cluster.hasInputWindows) {
+                end.windows = new HostWindows(
+                        taskIndex,
+                        assignment.workers().size(),
+                        InputFlows.countSourceFlows(graph),
+                        cluster.limits.outputCreditBytes(),
+                        peerIndex -> Objects.requireNonNull(
+                                cluster.getHosts().get(peerIndex).exchangeEnds.get(end.index).windows),
+                        call -> callTask(target -> call.accept(target.getReceiver(end.index))));
+            }
             end.aligner = new BarrierAligner(
                     task.getReceiver(end.index), assignment.workers().size(), acknowledgedEpoch + 1);
             assignment
@@ -92,6 +105,7 @@ final class TaskHost {
         private final int index;
         private final List<OrderedChannel> inputChannels = new ArrayList<>();
         private BarrierAligner aligner;
+        private @Nullable HostWindows windows;
 
         ExchangeEnd(int index) {
             this.index = index;
@@ -101,6 +115,9 @@ final class TaskHost {
         public void emitOutput(
                 long epoch, List<RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch) {
             for (RecordChunk chunk : chunks) {
+                if (windows != null) {
+                    windows.recordSentChunk(chunk);
+                }
                 TaskHost receiver = cluster.getHosts().get(chunk.task());
                 receiver.exchangeEnds.get(index).inputChannels.get(taskIndex).send(() -> receiver.task
                         .getReceiver(index)
@@ -116,12 +133,20 @@ final class TaskHost {
 
         @Override
         public void returnInputCredit(int flowIndex, int senderIndex, long byteCount) {
-            cluster.getHosts().get(senderIndex).callTask(sender -> sender.getReceiver(index)
-                    .grantOutputCredit(flowIndex, byteCount));
+            if (windows != null) {
+                windows.returnInputCredit(flowIndex, senderIndex, byteCount);
+            } else {
+                cluster.getHosts().get(senderIndex).callTask(sender -> sender.getReceiver(index)
+                        .grantOutputCredit(flowIndex, byteCount));
+            }
         }
 
         @Override
-        public void setInputLimit(int flowIndex, long byteCount) {}
+        public void setInputLimit(int flowIndex, long byteCount) {
+            if (windows != null) {
+                windows.setInputLimit(flowIndex, byteCount);
+            }
+        }
 
         @Override
         public void setBufferLimit(int flowIndex, long byteCount) {}

@@ -31,7 +31,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskPropertyTest {
-    private static final int SEED_COUNT = 300;
+    private static final int SEED_COUNT = 340;
+
+    /** Later seeds run with a worker's input windows. The earlier ones also cover input far above a task's limit. */
+    private static final int FIRST_SEED_WITH_WINDOWS = 300;
+
     private static final int TIMER_BATCH_SEED_COUNT = 100;
     private static final int TIMER_BATCH_SIZE = 60;
     private static final int STEP_COUNT = 40;
@@ -51,7 +55,7 @@ class TaskPropertyTest {
 
     /** These seeds have a slow key, which may cause a rollback. */
     @ParameterizedTest
-    @ValueSource(longs = {773188, 991001, 991093, 991228})
+    @ValueSource(longs = {424, 679, 773188, 991001, 991093, 991228})
     void matchesSynchronousInterpreterWithSlowKey(long seed) {
         runRandomProgram(seed, false, true);
     }
@@ -82,6 +86,7 @@ class TaskPropertyTest {
         JobModel model = new JobModel(program, generator, cluster.getPositions(), keyGroupCount);
         AtomicReference<List<Object>> lastContents = new AtomicReference<>();
 
+        cluster.hasInputWindows = seed >= FIRST_SEED_WITH_WINDOWS && !permitsRollback;
         if (permitsRollback) {
             restartAfterOverload(cluster, program.features().isChained());
         }
@@ -133,7 +138,7 @@ class TaskPropertyTest {
     }
 
     /**
-     * A {@link TaskHost} has no input windows, so an exchange can deliver all input to one slow key. That may cause one rollback
+     * Without input windows, an exchange can deliver all input to one slow key. That may cause one rollback
      * per keyed fragment. Any other failure fails the test.
      */
     private static void restartAfterOverload(TaskCluster cluster, boolean isChained) {
