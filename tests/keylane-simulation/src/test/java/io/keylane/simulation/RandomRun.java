@@ -17,7 +17,9 @@ import io.keylane.simulation.fault.LogLoss;
 import io.keylane.simulation.fault.WorkerLosses;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -47,81 +49,101 @@ public final class RandomRun {
     private static final int RUNS_PER_REPLAY_TOOL = 7;
     private static final Duration MAX_WORKER_STALL = Duration.ofMillis(250);
 
+    /** An addition to the basic run. It draws no random number unless it is selected, so that it changes no other seed. */
+    private enum Option {
+        PRODUCTION_STORE,
+        LOG_LOSS,
+        STALLED_DISKS,
+        ELASTIC_CHECKPOINTS,
+        LOCAL_RECOVERY,
+        /** Map ranges, search rounds before an erasure and, in some elastic runs, a replay by a tool. */
+        EXTENDED_OPERATIONS
+    }
+
     private RandomRun() {}
 
     /** Returns a hash of the run's events. Throws an {@link AssertionError} if a promise is broken. */
     public static long runSeed(long seed) {
-        return runCluster(seed, false, false).getSimulation().getTraceHash();
+        return runCluster(seed, Set.of()).getSimulation().getTraceHash();
     }
 
     /** Runs with the production store instead of the in-memory one, and returns the recovered cluster. */
     public static TestCluster runStoreSeed(long seed) {
-        return runCluster(seed, true, false);
+        return runCluster(seed, Set.of(Option.PRODUCTION_STORE));
     }
 
     /** Also loses committed entries of the coordinators' log, between the other faults. */
     public static void runLogLossSeed(long seed) {
-        runCluster(seed, false, true);
+        runCluster(seed, Set.of(Option.LOG_LOSS));
     }
 
     /** Adds stalled disks and segments in several parts, from a separate random stream. Every fourth seed has the production store. */
     public static void runStalledDiskSeed(long seed) {
-        runCluster(seed, seed % 4 == 0, false, true, false);
+        runCluster(seed, seed % 4 == 0 ? Set.of(Option.STALLED_DISKS, Option.PRODUCTION_STORE) : Set.of(Option.STALLED_DISKS));
     }
 
-    /** Runs with elastic checkpoints and workers that often stall. One seed in eight each has the production store, lost log entries and stalled disks. */
+    /** Runs with elastic checkpoints and workers that often stall. */
     public static TestCluster runElasticSeed(long seed) {
-        return runCluster(seed, seed % 8 == 1, seed % 8 == 2, seed % 8 == 3, true);
+        return runCluster(seed, selectOptions(seed % 8, Option.ELASTIC_CHECKPOINTS));
     }
 
-    /** Like {@link #runElasticSeed}, with local recovery and further losses of workers. */
+    /** Like {@link #runElasticSeed}, with local recovery, further losses of workers and {@link Option#EXTENDED_OPERATIONS}. */
     public static TestCluster runLocalRecoverySeed(long seed) {
-        return runCluster(seed, seed % 16 == 1, seed % 16 == 2, seed % 16 == 3, true, cluster -> {}, true);
+        return runCluster(seed, selectOptions(seed % 16, Option.ELASTIC_CHECKPOINTS, Option.LOCAL_RECOVERY, Option.EXTENDED_OPERATIONS));
+    }
+
+    /** Runs with {@link Option#EXTENDED_OPERATIONS}. Two seeds in three have elastic checkpoints. */
+    public static TestCluster runExtendedSeed(long seed) {
+        Set<Option> options = selectOptions(seed % 8, Option.EXTENDED_OPERATIONS);
+        if (seed % 3 != 0) {
+            options.add(Option.ELASTIC_CHECKPOINTS);
+        }
+        return runCluster(seed, options);
     }
 
     /** Looks up keys throughout the run. Lookups may fail during the faults, but not afterwards. */
     public static void runLookupSeed(long seed) {
         AtomicReference<LookupReader> reader = new AtomicReference<>();
-        TestCluster recovered =
-                runCluster(seed, seed % 5 == 1, seed % 5 == 2, seed % 5 == 3, seed % 2 == 1, cluster -> {
-                    reader.set(new LookupReader(cluster));
-                    reader.get().startRandomLookups();
-                });
+        Set<Option> options = selectOptions(seed % 5);
+        if (seed % 2 == 1) {
+            options.add(Option.ELASTIC_CHECKPOINTS);
+        }
+        TestCluster recovered = runCluster(seed, options, cluster -> {
+            reader.set(new LookupReader(cluster));
+            reader.get().startRandomLookups();
+        });
         recovered.waitUntil(() -> !reader.get().runLookup().isCompletedExceptionally(), "a lookup succeeds");
     }
 
-    private static TestCluster runCluster(long seed, boolean usesProductionStore, boolean losesLog) {
-        return runCluster(seed, usesProductionStore, losesLog, false, false);
+    /** Adds the production store, lost log entries or stalled disks to {@code fixedOptions} if {@code remainder} is 1, 2 or 3. */
+    private static Set<Option> selectOptions(long remainder, Option... fixedOptions) {
+        Set<Option> options = EnumSet.noneOf(Option.class);
+        options.addAll(List.of(fixedOptions));
+        if (remainder >= 1 && remainder <= 3) {
+            options.add(List.of(Option.PRODUCTION_STORE, Option.LOG_LOSS, Option.STALLED_DISKS).get((int) remainder - 1));
+        }
+        return options;
     }
 
-    private static TestCluster runCluster(
-            long seed, boolean usesProductionStore, boolean losesLog, boolean stallsDisks, boolean isElastic) {
-        return runCluster(seed, usesProductionStore, losesLog, stallsDisks, isElastic, cluster -> {});
+    private static TestCluster runCluster(long seed, Set<Option> options) {
+        return runCluster(seed, options, cluster -> {});
     }
 
-    private static TestCluster runCluster(
-            long seed,
-            boolean usesProductionStore,
-            boolean losesLog,
-            boolean stallsDisks,
-            boolean isElastic,
-            Consumer<TestCluster> clientStarter) {
-        return runCluster(seed, usesProductionStore, losesLog, stallsDisks, isElastic, clientStarter, false);
-    }
-
-    private static TestCluster runCluster(
-            long seed,
-            boolean usesProductionStore,
-            boolean losesLog,
-            boolean stallsDisks,
-            boolean isElastic,
-            Consumer<TestCluster> clientStarter,
-            boolean hasLocalRecovery) {
+    private static TestCluster runCluster(long seed, Set<Option> options, Consumer<TestCluster> clientStarter) {
+        boolean usesProductionStore = options.contains(Option.PRODUCTION_STORE);
+        boolean losesLog = options.contains(Option.LOG_LOSS);
+        boolean stallsDisks = options.contains(Option.STALLED_DISKS);
+        boolean isElastic = options.contains(Option.ELASTIC_CHECKPOINTS);
+        boolean hasLocalRecovery = options.contains(Option.LOCAL_RECOVERY);
+        boolean isExtended = options.contains(Option.EXTENDED_OPERATIONS);
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
         ClusterConfiguration configuration =
                 isElastic ? createElasticConfiguration(random) : ClusterConfiguration.createRandom(random);
+        if (isExtended) {
+            configuration = configuration.withProgram(configuration.program().withMapRanges());
+        }
         SplittableRandom stallRandom = new SplittableRandom(~seed);
         if (stallsDisks) {
             WorkerSettings worker = configuration.worker();
@@ -140,6 +162,9 @@ public final class RandomRun {
             cluster.enableLocalRecovery();
         }
         FaultInjector injector = new FaultInjector(cluster);
+        if (isExtended) {
+            injector.getOperations().enableSearchRounds();
+        }
         double enableProbability = chooseOne(random, 0.1, 0.25, 0.7);
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> random.nextDouble() < enableProbability)
@@ -187,7 +212,7 @@ public final class RandomRun {
             if (hasLocalRecovery && !losesLog) {
                 losses.drawLoss();
             }
-            if (isElastic && seed % RUNS_PER_REPLAY_TOOL == 0 && step == STEP_COUNT / 3) {
+            if (isExtended && isElastic && seed % RUNS_PER_REPLAY_TOOL == 0 && step == STEP_COUNT / 3) {
                 crashWorkersAndStartReplayTool(cluster, random);
             }
             if (isElastic && random.nextBoolean()) {

@@ -10,6 +10,7 @@ class RandomSimulationTest {
     private static final int SEED_COUNT = 1000;
     private static final int LOG_LOSS_SEED_COUNT = 200;
     private static final int STALLED_DISK_SEED_COUNT = 100;
+    private static final int EXTENDED_SEED_COUNT = 60;
     private static final int REPLAYED_SEED_COUNT = 30;
 
     @Test
@@ -25,6 +26,11 @@ class RandomSimulationTest {
     @Test
     void keepsPromisesWithStalledDisksAndSplitSegments() {
         Seeds.runSeeds(STALLED_DISK_SEED_COUNT, RandomRun::runStalledDiskSeed);
+    }
+
+    @Test
+    void keepsPromisesWithMapRangesErasureSearchesAndReplayTools() {
+        Seeds.runSeeds(EXTENDED_SEED_COUNT, RandomRun::runExtendedSeed);
     }
 
     @Test

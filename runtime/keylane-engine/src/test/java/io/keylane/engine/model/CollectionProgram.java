@@ -45,6 +45,7 @@ final class CollectionProgram {
     }
 
     private final Program program;
+    private final boolean hasMapRanges;
     private final List<MapState<String, String>> maps;
     private final List<ListState<String>> lists;
     private final List<AggregatingState<String, String, String>> aggregates;
@@ -53,6 +54,7 @@ final class CollectionProgram {
         Duration ttl = Duration.ofMillis(program.ttlMillis());
         this.program = program;
         this.maps = maps;
+        hasMapRanges = program.features().hasMapRanges();
         lists = List.of(
                 ListState.declare(LIST_SUFFIX, Serializers.STRING),
                 ListState.declare("expiring-" + LIST_SUFFIX, Serializers.STRING)
@@ -70,7 +72,7 @@ final class CollectionProgram {
     /** {@code nextPages} receives the request that follows each page, when that page is used. */
     StateFuture<String> requestRead(StateReader reader, RandomGenerator random, List<PageRequest<?>> nextPages) {
         int pageSize = chooseOne(random, 1, 2, 5);
-        int choice = random.nextInt(8);
+        int choice = random.nextInt(hasMapRanges ? 8 : 6);
         if (choice == 0) {
             return reader.read(aggregates.get(random.nextInt(2)));
         } else if (choice == 1) {
@@ -81,7 +83,7 @@ final class CollectionProgram {
         } else if (choice == 3) {
             String mapKey = Program.formatKey(random.nextInt(program.mapKeyCount()));
             return describePage(reader.readPageFrom(maps.get(random.nextInt(2)), mapKey, pageSize), nextPages);
-        } else if (choice < 6) {
+        } else if (hasMapRanges && choice < 6) {
             MapRange<String> range = chooseRange(random);
             return describePage(
                     reader.readPage(
@@ -101,7 +103,7 @@ final class CollectionProgram {
             context.clear(chooseCollection(random));
         } else if (choice == 1) {
             context.remove(aggregates.get(random.nextInt(2)));
-        } else if (choice == 2) {
+        } else if (hasMapRanges && choice == 2) {
             context.removeRange(maps.get(random.nextInt(2)), chooseRange(random));
         } else if (choice < 7) {
             context.add(aggregates.get(random.nextInt(2)), value);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasChainedOperator whether the operator {@link Program#CHAINED_OPERATOR} consumes the first one's output
  * @param idleTimeoutMillis 0 if partitions never become idle
  * @param timerBatchSize the timers of one time that some records set at once
+ * @param hasMapRanges whether operations also read and remove ranges of maps
  */
 public record Features(
         double collectionProbability,
@@ -21,8 +22,9 @@ public record Features(
         boolean hasChainedOperator,
         int idleTimeoutMillis,
         @Nullable WindowProgram window,
-        int timerBatchSize) {
-    public static final Features NONE = new Features(0, 0, 0, false, false, 0, null, 1);
+        int timerBatchSize,
+        boolean hasMapRanges) {
+    public static final Features NONE = new Features(0, 0, 0, false, false, 0, null, 1, false);
 
     static Features createRandom(RandomGenerator random) {
         return new Features(
@@ -33,7 +35,8 @@ public record Features(
                 random.nextInt(3) == 0,
                 chooseOne(random, 0, 0, 0, 20, 200),
                 random.nextInt(3) == 0 ? WindowProgram.createRandom(random) : null,
-                1);
+                1,
+                false);
     }
 
     /** Returns whether any keyed operator consumes the output of another. */
@@ -42,6 +45,14 @@ public record Features(
     }
 
     Features withTimerBatchSize(int batchSize) {
+        return copyWith(batchSize, hasMapRanges);
+    }
+
+    Features withMapRanges() {
+        return copyWith(timerBatchSize, true);
+    }
+
+    private Features copyWith(int batchSize, boolean usesMapRanges) {
         return new Features(
                 collectionProbability,
                 processingTimerProbability,
@@ -50,6 +61,7 @@ public record Features(
                 hasChainedOperator,
                 idleTimeoutMillis,
                 window,
-                batchSize);
+                batchSize,
+                usesMapRanges);
     }
 }

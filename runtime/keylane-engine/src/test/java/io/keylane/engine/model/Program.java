@@ -70,6 +70,11 @@ public record Program(
                 features.withTimerBatchSize(batchSize));
     }
 
+    /** Returns a program that also reads and removes ranges of maps. */
+    public Program withMapRanges() {
+        return new Program(seed, operators, maxOutOfOrdernessMillis, maxOperationCount, mapKeyCount, maxPaddingLength, ttlMillis, timerProbability, timerStepMillis, timerHorizonMillis, continueProbability, throwProbability, features.withMapRanges());
+    }
+
     /** Returns the key of {@code record} in {@code operator}, or nothing if the operator's filter drops it. */
     Optional<String> selectKey(String operator, InputRecord record) {
         if (operator.equals(FIRST_OPERATOR) || operator.equals(CHAINED_OPERATOR)) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,7 @@ class TaskPropertyTest {
     private static final int FIRST_SEED_WITH_WINDOWS = 300;
 
     private static final int TIMER_BATCH_SEED_COUNT = 100;
+    private static final int MAP_RANGE_SEED_COUNT = 100;
     private static final int TIMER_BATCH_SIZE = 60;
     private static final int STEP_COUNT = 40;
     private static final int MAX_TASK_COUNT = 4;
@@ -45,27 +47,31 @@ class TaskPropertyTest {
 
     @Test
     void matchesSynchronousInterpreterOnRandomPrograms() {
-        Seeds.runSeeds(SEED_COUNT, seed -> runRandomProgram(seed, false, false));
+        Seeds.runSeeds(SEED_COUNT, seed -> runRandomProgram(seed, UnaryOperator.identity(), false));
     }
 
     @Test
     void matchesSynchronousInterpreterWithDeferredTimers() {
-        Seeds.runSeeds(TIMER_BATCH_SEED_COUNT, seed -> runRandomProgram(seed, true, false));
+        Seeds.runSeeds(TIMER_BATCH_SEED_COUNT, seed -> runRandomProgram(seed, program -> program.withTimerBatches(TIMER_BATCH_SIZE), false));
+    }
+
+    @Test
+    void matchesSynchronousInterpreterWithMapRanges() {
+        Seeds.runSeeds(MAP_RANGE_SEED_COUNT, seed -> runRandomProgram(seed, Program::withMapRanges, false));
     }
 
     /** These seeds have a slow key, which may cause a rollback. */
     @ParameterizedTest
     @ValueSource(longs = {424, 679, 773188, 991001, 991093, 991228})
     void matchesSynchronousInterpreterWithSlowKey(long seed) {
-        runRandomProgram(seed, false, true);
+        runRandomProgram(seed, UnaryOperator.identity(), true);
     }
 
-    private static void runRandomProgram(long seed, boolean hasTimerBatches, boolean permitsRollback) {
+    private static void runRandomProgram(long seed, UnaryOperator<Program> variant, boolean permitsRollback) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
-        Program program = hasTimerBatches
-                ? Program.createRandom(random).withTimerBatches(TIMER_BATCH_SIZE)
-                : Program.createRandom(random);
+        Program program = variant.apply(Program.createRandom(random));
+        boolean hasTimerBatches = program.features().timerBatchSize() > 1;
         InputLog<InputRecord> input = new InputLog<>(chooseOne(random, 1, 2, 4));
         InputGenerator generator = new InputGenerator(input, random, simulation::getNanos);
         AtomicLong progressNanos = new AtomicLong();

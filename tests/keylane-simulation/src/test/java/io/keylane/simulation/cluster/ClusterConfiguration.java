@@ -189,6 +189,10 @@ public record ClusterConfiguration(
                         chooseOne(random, 1, 32)));
     }
 
+    public ClusterConfiguration withProgram(Program newProgram) {
+        return new ClusterConfiguration(newProgram, partitionCount, storageNodeCount, workerCount, tasksPerWorker, latency, maxSyncDelay, maxPublishDelay, encodesMessages, worker, storage, coordinator);
+    }
+
     public ClusterConfiguration withBalancing(CoordinatorSettings.Balancing balancing) {
         return withCoordinator(coordinator.checkpoints(), balancing);
     }

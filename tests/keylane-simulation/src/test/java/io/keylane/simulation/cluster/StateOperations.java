@@ -52,12 +52,18 @@ public final class StateOperations {
     private boolean isBusy;
     private boolean isAwaitingStop;
     private boolean isFinishing;
+    private boolean hasSearchRounds;
 
     public StateOperations(TestCluster cluster) {
         this.cluster = cluster;
         this.job = cluster.getJobs().get(0);
         this.random = cluster.getSimulation().createRandom();
         cluster.getLog().addCommitObserver(this::handleCommit);
+    }
+
+    /** Lets each erasure search for up to two rounds while the job runs. */
+    public void enableSearchRounds() {
+        hasSearchRounds = true;
     }
 
     public boolean isBusy() {
@@ -193,15 +199,15 @@ public final class StateOperations {
         return commit;
     }
 
-    /** The search first runs up to two rounds beside the job. One that takes too long is abandoned. */
     private void runErasure(String key) {
         List<byte[]> keys = List.of(key.getBytes(UTF_8));
-        long hashSeed = random.nextLong();
+        long hashSeed = hasSearchRounds ? random.nextLong() : toolCount;
         var target =
                 new ErasedKeys.Target(Program.FIRST_OPERATOR, "", ErasedKeys.KeyDigest.computeDigests(hashSeed, keys));
-        runRounds(key, new ErasureSearch(new ErasedKeys(hashSeed, List.of(target)), keys), random.nextInt(3));
+        runRounds(key, new ErasureSearch(new ErasedKeys(hashSeed, List.of(target)), keys), hasSearchRounds ? random.nextInt(3) : 0);
     }
 
+    /** A round that times out is abandoned. */
     private void runRounds(String key, ErasureSearch search, int roundCount) {
         if (roundCount == 0) {
             deleteEntries(key, search);

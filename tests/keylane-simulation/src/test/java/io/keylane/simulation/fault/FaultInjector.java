@@ -55,6 +55,10 @@ public final class FaultInjector {
         cluster.getLog().addCommitObserver(this::injectTriggeredFault);
     }
 
+    public StateOperations getOperations() {
+        return operations;
+    }
+
     /** Starts {@code fault} now, or just after one of the next commits, when the nodes react to it. */
     public void scheduleFault(Fault fault) {
         if (random.nextBoolean()) {
