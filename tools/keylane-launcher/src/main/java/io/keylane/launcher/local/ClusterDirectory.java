@@ -26,6 +26,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * directory affects nothing else. Files and directories are accessible only to their owner.
  */
 public final class ClusterDirectory {
+    private static final String TEMPORARY_MARKER = "temporary-node";
+    private static final String RETAINED_MARKER = "retained-node";
     /** An operation on the files. */
     public interface FileOperation<T> {
         T runOperation() throws IOException;
@@ -66,19 +68,31 @@ public final class ClusterDirectory {
 
     /** Returns whether the node's process runs only for a command on the stored state. Each launch resets this. */
     boolean isTemporary(LocalNode node) {
-        return Files.exists(getTemporaryMarker(node));
+        return Files.exists(getMarker(node, TEMPORARY_MARKER));
+    }
+
+    /** Returns whether the node's process was temporary until a worker started, and no {@code start-node} has named it since. */
+    boolean isRetained(LocalNode node) {
+        return Files.exists(getMarker(node, RETAINED_MARKER));
     }
 
     void setTemporary(LocalNode node, boolean isTemporary) throws IOException {
+        Files.deleteIfExists(getMarker(node, RETAINED_MARKER));
         if (isTemporary) {
-            Files.createFile(getTemporaryMarker(node));
+            Files.createFile(getMarker(node, TEMPORARY_MARKER));
         } else {
-            Files.deleteIfExists(getTemporaryMarker(node));
+            Files.deleteIfExists(getMarker(node, TEMPORARY_MARKER));
         }
     }
 
-    private Path getTemporaryMarker(LocalNode node) {
-        return getTemporaryDirectory(node.name()).resolve("temporary-node");
+    void retainIfTemporary(LocalNode node) throws IOException {
+        if (isTemporary(node)) {
+            Files.move(getMarker(node, TEMPORARY_MARKER), getMarker(node, RETAINED_MARKER));
+        }
+    }
+
+    private Path getMarker(LocalNode node, String fileName) {
+        return getTemporaryDirectory(node.name()).resolve(fileName);
     }
 
     Path getSecurityDirectory() {

@@ -352,12 +352,15 @@ public final class LocalCluster {
     }
 
     /** Returns whether a command on the stored state had started the node, which now outlives that command. */
-    private boolean adoptTemporaryNode(String nodeName) throws IOException {
+    boolean adoptTemporaryNode(String nodeName) throws IOException {
         LocalNode node = readManifest().findNode(nodeName);
-        boolean isAdopted = directory.isTemporary(node) && node.toProcess().isAlive();
-        // A worker makes a job run, which needs the other nodes beyond the end of any command.
-        for (LocalNode adopted : node.role() == Role.WORKER ? readManifest().nodes() : List.of(node)) {
-            directory.setTemporary(adopted, false);
+        boolean isAdopted = (directory.isTemporary(node) || directory.isRetained(node)) && node.toProcess().isAlive();
+        directory.setTemporary(node, false);
+        if (node.role() == Role.WORKER) {
+            // A worker makes a job run, which needs the other nodes beyond the end of any command.
+            for (LocalNode other : readManifest().nodes()) {
+                directory.retainIfTemporary(other);
+            }
         }
         return isAdopted;
     }

@@ -217,6 +217,16 @@ class LocalClusterTest {
     }
 
     @Test
+    void acceptsOneStartOfNodeThatWorkerHasRetained() throws IOException {
+        startTemporaryProcess("storage-0");
+        assertThatThrownBy(() -> cluster.startNode("worker-0")).isInstanceOf(RuntimeException.class);
+        assertThatThrownBy(() -> cluster.startNode("worker-1")).isInstanceOf(RuntimeException.class);
+
+        assertThat(cluster.adoptTemporaryNode("storage-0")).isTrue();
+        assertThat(cluster.adoptTemporaryNode("storage-0")).isFalse();
+    }
+
+    @Test
     void refusesToChangeWorkersOfClusterWithTemporaryNodes() throws IOException {
         startTemporaryProcess("storage-0");
 
