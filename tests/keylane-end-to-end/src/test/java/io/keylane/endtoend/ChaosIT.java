@@ -6,20 +6,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ChaosIT {
     @TempDir
     Path directory;
 
-    @Test
-    void keepsAllPromisesUnderRandomFaults() {
+    /** The run with TLS is short, because it adds only the handshakes. */
+    @ParameterizedTest
+    @CsvSource({"60, false", "10, true"})
+    void keepsAllPromisesUnderRandomFaults(int seconds, boolean usesTls) {
         JsonNode report = Keylane.runCommand(
                         "chaos",
                         "--seed=1",
-                        "--seconds=60",
+                        "--seconds=" + seconds,
                         "--rate=1000",
                         "--max-fault-seconds=5",
-                        "--tls",
+                        "--tls=" + usesTls,
                         "--json",
                         "--dir",
                         directory,
@@ -29,8 +33,8 @@ class ChaosIT {
 
         assertThat(report.path("passed").asBoolean()).isTrue();
         assertThat(report.path("fault_counts")).isNotEmpty();
-        assertThat(report.path("verified_record_count").asLong()).isGreaterThan(60_000);
-        assertThat(report.path("timed_score_count").asLong()).isGreaterThan(59_000);
+        assertThat(report.path("verified_record_count").asLong()).isGreaterThan(seconds * 1000L);
+        assertThat(report.path("timed_score_count").asLong()).isGreaterThan((seconds - 1) * 1000L);
         assertThat(report.path("lookup_answer_count").asLong()).isPositive();
         assertThat(report.path("compared_entry_count").asLong()).isPositive();
         assertThat(directory.resolve("cluster/logs/worker-0.log")).content().contains("without transactions");
