@@ -251,3 +251,15 @@ mostly in the output takeover. Why it then took longer was not found.
 |---|---|---|---|
 | `flipped_bits`, `divergent_replica` | `ce85761b` | Three workers and storage nodes, 2,000 events/s, busy | PASS; 14 shards and 8 of 8 repaired |
 | `large_values` | `ce85761b` | The default size on 32 cores, with enough disk | PASS; gap 801 ms, no new attempt |
+
+## Missed requirements of the cases in 0.3.0
+
+With three workers on 8 cores and 2,000 payments per second, these cases miss a requirement, in single runs and with right results:
+
+| Case | Miss |
+|---|---|
+| `moves_under_load` | A p99 of 295 ms. With the default cluster size, 0.4 to 2.8 s on 8 cores, and 208 ms on 16. |
+| `slow_key_backlog` | It also requires that no checkpoint is declined, and its burst cost a [rollback](../docs/internals/worker.md). The gap was 1.8 s. On 4 cores at 1,000 payments per second, it was 5.04 s after a worker's return, which misses that limit too. |
+
+On 4 cores, so do `killed_worker` (1.0 to 1.3 s), `deposed_input_leader` in transactions (2.2 s), `starved_worker` (a p99 of 294 ms), `wiped_storage_node` (571 ms) and `large_values` (7.6 s).
+With the default cluster size on 8 cores, `killed_worker` takes 2.0 to 2.4 s directly after the start.

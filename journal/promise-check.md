@@ -185,7 +185,7 @@ with a heap of 384 MiB reached 922 MiB. Neither cause was isolated. No run had T
 
 ### Known faults and defaults
 
-Each of the 27 [known kinds of fault](../docs/internals/fault-tests.md#faults-that-similar-systems-have-had) names tests that exist and are enabled; the bodies of 11 were compared with their
+Each of the 27 [known kinds of fault](simulation.md#faults-that-similar-systems-have-had) names tests that exist and are enabled; the bodies of 11 were compared with their
 scenarios. "A watermark overtakes timers" had only random tests, and now has its scenario.
 
 The documentation's warnings added two cases to [unsafe-defaults.md](unsafe-defaults.md), both now fixed: restores during an alignment, and erasure beside an unfinished import. These

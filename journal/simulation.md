@@ -147,3 +147,35 @@ The comparison's bound, `Shard.reclaimedExpiry`, is not stored: a restart or imp
 The changes to existing tests were read by someone other than their author, as a diff of removed assertions and limits. Three lose coverage:
 the simulated network no longer duplicates or reorders messages, because channels exclude that; `ReleasedDataIT` ignores the times of session timers; and
 the test of write hedges went with them.
+
+## Faults that similar systems have had
+
+| Kind of fault | Tests |
+|---|---|
+| A barrier passes before the drain | `RecoveryScenarioTest.hasOutputOfEachCoveredOffsetAfterKillDirectlyAfterCheckpointWithSlowReads` |
+| A watermark overtakes timers | `CustomJobScenarioTest.passesWatermarkToChainedOperatorAfterOutputOfTimersWithSlowReads`, `TaskPropertyTest`, `RandomSimulationTest` (P4) |
+| A watermark is handled twice | `TaskTimerTest.firesEachTimerOnceAfterOneWatermarkAndSilence` |
+| Backpressure counts as idleness | `IdleSourceTest.doesNotCountTimeUnderBackpressure`, `CustomJobScenarioTest.firesNoTimerEarlyWhileStorageIsFrozenWithBacklog` |
+| No drain at the end of input | `RecoveryScenarioTest.drainsLastRecordsOnStopWithSlowStorage`, `JobHarnessTest.firesTimersByEventTimeAndAtTheEndOfInput` |
+| Restored timers bypass the key's order | `TaskTimerTest.firesRestoredTimersAfterSlowRecordsOfTheirKeys` |
+| Deadlock or stack overflow at a limit | `CustomJobScenarioTest.firesHundredThousandTimersOfOneKeyWithFourReadsInFlight`, `TaskTimerTest.spreadsHundredThousandTimersOfOneKeyOverCheckpoints` |
+| An epoch's count drifts | `TaskTimerTest.advancesWatermarkOverRecordsThatTouchNoStateEmitNothingOrAreFiltered` |
+| A read misses the record's own write | `TaskPropertyTest` (all state types), `TaskStateTest.readsOwnWritesThatPrecedeTheRequest` |
+| An encoded key is reused or ambiguous | `TaskStateTest.separatesEntriesWhoseKeysHaveEqualConcatenations` |
+| Objects are shared or mutated | `TaskStateTest.isUnaffectedByMutationOfKeysAndValuesAfterTheyWerePassed` |
+| The write and read paths disagree | `TaskStateTest.readsEachKindOfWrite` |
+| TTL frees no space | `LsmResourceTest.diskUseLevelsOffWhenKeysWithShortTtlChurn`, `CustomJobScenarioTest.keepsStoreAndLogSizesLevelWhenKeysWithShortTtlChurn` |
+| A completion notice is late | `StorageScenarioTest.readsCurrentStateFromReplicaThatMissedCommitNotices`, `ReadTest.answersNothingStaleWithoutCommitNotices` |
+| A crash during recovery | `RecoveryScenarioTest.keepsStateAfterTwoMoreCrashesBeforeAnyCheckpoint` |
+| A cache outlives ownership | `RecoveryScenarioTest.readsCurrentStateAfterKeysMoveToAnotherWorkerAndBack` |
+| A former owner's write is delayed | `RecoveryScenarioTest.ignoresDelayedWritesOfReplacedWorker`, `KafkaSinkTest.fencesFormerWriter` |
+| Reordering at full speed | `TaskStateTest.keepsKeyOrderWithoutStorageLatencyWhileBackpressureToggles` |
+| Gaps between offsets | `KafkaSourceTest.advancesOverAbortedRecordsAndMarkers` |
+| Retries escape backpressure | `StorageScenarioTest.waitsInBoundedMemoryWhileTwoReplicasAreDownAndResumesWithoutRestart` |
+| An error is swallowed | `KafkaSinkTest.failsTransactionWhenBrokerIsDownPastDeliveryTimeout`, `OutputScenarioTest.losesNoOutputInLongDestinationOutage`, `RecoveryScenarioTest.restartsAfterErrorInCallback`, `TaskFailureTest.failsOnErrorDespiteDeadLetterPolicy` |
+| An expired transaction loses output | `OutputScenarioTest.publishesOnceAfterKillBetweenCheckpointAndPublicationAndLongDowntime` |
+| A commit is delayed or unanswered | `KafkaSinkTest.commitsOnceWhenResponseIsLost`, `KafkaSinkTest.ignoresCommitThatArrivesAfterTakeover`, `SequenceSinkTest.writesBatchOnceWhenItIsDelayedOrItsResponseIsLost`, `OutputScenarioTest.publishesOnceAfterAmbiguousCommit`, `StorageScenarioTest.appliesSegmentsOnceAfterHeldMessagesAreReleased` |
+| An abandoned transaction blocks readers | `OutputScenarioTest.abortsOpenTransactionOfRemovedWorker` |
+| "Latest" is resolved again on restore | `RecoveryScenarioTest.resolvesLatestOffsetsOnlyForNewJob`, `KafkaSourceTest.resumesAtStoredLatestOffset` |
+| A checkpoint number is reused (by a job of the same name, or by a restore) | `OutputSuccessionTest`, `OperationsIT`, `OutputScenarioTest.skipsNoOutputOfJobThatIsCreatedAgainUnderItsName`, `KafkaSinkTest.findsOldProgressAndIgnoresOtherJobInstances` |
+| Input is lost to retention | `KafkaSourceTest.stopsWhenOffsetsWereDeleted`, `KafkaSourceTest.stopsWhenTopicWasRecreatedBeforeRestore`, `KafkaSourceTest.stopsWhenTopicIsRecreatedWhileReading` |

@@ -79,7 +79,9 @@ public final class RandomRun {
 
     /** Adds stalled disks and segments in several parts, from a separate random stream. Every fourth seed has the production store. */
     public static void runStalledDiskSeed(long seed) {
-        runCluster(seed, seed % 4 == 0 ? Set.of(Option.STALLED_DISKS, Option.PRODUCTION_STORE) : Set.of(Option.STALLED_DISKS));
+        runCluster(
+                seed,
+                seed % 4 == 0 ? Set.of(Option.STALLED_DISKS, Option.PRODUCTION_STORE) : Set.of(Option.STALLED_DISKS));
     }
 
     /** Runs with elastic checkpoints and workers that often stall. */
@@ -89,7 +91,10 @@ public final class RandomRun {
 
     /** Like {@link #runElasticSeed}, with local recovery, further losses of workers and {@link Option#EXTENDED_OPERATIONS}. */
     public static TestCluster runLocalRecoverySeed(long seed) {
-        return runCluster(seed, selectOptions(seed % 16, Option.ELASTIC_CHECKPOINTS, Option.LOCAL_RECOVERY, Option.EXTENDED_OPERATIONS));
+        return runCluster(
+                seed,
+                selectOptions(
+                        seed % 16, Option.ELASTIC_CHECKPOINTS, Option.LOCAL_RECOVERY, Option.EXTENDED_OPERATIONS));
     }
 
     /** Runs with {@link Option#EXTENDED_OPERATIONS}. Two seeds in three have elastic checkpoints. */
@@ -120,7 +125,8 @@ public final class RandomRun {
         Set<Option> options = EnumSet.noneOf(Option.class);
         options.addAll(List.of(fixedOptions));
         if (remainder >= 1 && remainder <= 3) {
-            options.add(List.of(Option.PRODUCTION_STORE, Option.LOG_LOSS, Option.STALLED_DISKS).get((int) remainder - 1));
+            options.add(List.of(Option.PRODUCTION_STORE, Option.LOG_LOSS, Option.STALLED_DISKS)
+                    .get((int) remainder - 1));
         }
         return options;
     }

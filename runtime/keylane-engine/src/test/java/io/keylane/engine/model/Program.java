@@ -72,7 +72,20 @@ public record Program(
 
     /** Returns a program that also reads and removes ranges of maps. */
     public Program withMapRanges() {
-        return new Program(seed, operators, maxOutOfOrdernessMillis, maxOperationCount, mapKeyCount, maxPaddingLength, ttlMillis, timerProbability, timerStepMillis, timerHorizonMillis, continueProbability, throwProbability, features.withMapRanges());
+        return new Program(
+                seed,
+                operators,
+                maxOutOfOrdernessMillis,
+                maxOperationCount,
+                mapKeyCount,
+                maxPaddingLength,
+                ttlMillis,
+                timerProbability,
+                timerStepMillis,
+                timerHorizonMillis,
+                continueProbability,
+                throwProbability,
+                features.withMapRanges());
     }
 
     /** Returns the key of {@code record} in {@code operator}, or nothing if the operator's filter drops it. */

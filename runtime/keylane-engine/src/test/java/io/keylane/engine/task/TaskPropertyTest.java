@@ -52,7 +52,9 @@ class TaskPropertyTest {
 
     @Test
     void matchesSynchronousInterpreterWithDeferredTimers() {
-        Seeds.runSeeds(TIMER_BATCH_SEED_COUNT, seed -> runRandomProgram(seed, program -> program.withTimerBatches(TIMER_BATCH_SIZE), false));
+        Seeds.runSeeds(
+                TIMER_BATCH_SEED_COUNT,
+                seed -> runRandomProgram(seed, program -> program.withTimerBatches(TIMER_BATCH_SIZE), false));
     }
 
     @Test

@@ -190,7 +190,19 @@ public record ClusterConfiguration(
     }
 
     public ClusterConfiguration withProgram(Program newProgram) {
-        return new ClusterConfiguration(newProgram, partitionCount, storageNodeCount, workerCount, tasksPerWorker, latency, maxSyncDelay, maxPublishDelay, encodesMessages, worker, storage, coordinator);
+        return new ClusterConfiguration(
+                newProgram,
+                partitionCount,
+                storageNodeCount,
+                workerCount,
+                tasksPerWorker,
+                latency,
+                maxSyncDelay,
+                maxPublishDelay,
+                encodesMessages,
+                worker,
+                storage,
+                coordinator);
     }
 
     public ClusterConfiguration withBalancing(CoordinatorSettings.Balancing balancing) {

@@ -204,7 +204,10 @@ public final class StateOperations {
         long hashSeed = hasSearchRounds ? random.nextLong() : toolCount;
         var target =
                 new ErasedKeys.Target(Program.FIRST_OPERATOR, "", ErasedKeys.KeyDigest.computeDigests(hashSeed, keys));
-        runRounds(key, new ErasureSearch(new ErasedKeys(hashSeed, List.of(target)), keys), hasSearchRounds ? random.nextInt(3) : 0);
+        runRounds(
+                key,
+                new ErasureSearch(new ErasedKeys(hashSeed, List.of(target)), keys),
+                hasSearchRounds ? random.nextInt(3) : 0);
     }
 
     /** A round that times out is abandoned. */

@@ -354,7 +354,8 @@ public final class LocalCluster {
     /** Returns whether a command on the stored state had started the node, which now outlives that command. */
     boolean adoptTemporaryNode(String nodeName) throws IOException {
         LocalNode node = readManifest().findNode(nodeName);
-        boolean isAdopted = (directory.isTemporary(node) || directory.isRetained(node)) && node.toProcess().isAlive();
+        boolean isAdopted = (directory.isTemporary(node) || directory.isRetained(node))
+                && node.toProcess().isAlive();
         directory.setTemporary(node, false);
         if (node.role() == Role.WORKER) {
             // A worker makes a job run, which needs the other nodes beyond the end of any command.
