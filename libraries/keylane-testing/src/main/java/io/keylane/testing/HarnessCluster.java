@@ -5,6 +5,7 @@ import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.RecoveryPoint;
+import io.keylane.engine.task.FunctionMeters;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
@@ -23,7 +24,10 @@ import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Measurement;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Statistic;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -37,6 +41,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator, three storage nodes and two workers in virtual time. */
@@ -65,6 +70,10 @@ final class HarnessCluster {
     private final Map<String, SimulatedDisk> disks = new TreeMap<>();
     private final List<SimulatedNode> workerNodes = new ArrayList<>();
     private final List<MeterRegistry> workerMeters = new ArrayList<>();
+
+    /** The meters of the functions of all attempts. */
+    private final List<Meter> functionMeters = new ArrayList<>();
+
     private Supplier<PreparedJob> jobSupplier = () -> {
         throw new IllegalStateException("No job has started");
     };
@@ -166,6 +175,20 @@ final class HarnessCluster {
                 .sum();
     }
 
+    /** Adds up {@code statistic} over the meters of all functions that have {@code name}. */
+    double sumFunctionMeters(String name, Statistic statistic) {
+        List<Measurement> measurements = functionMeters.stream()
+                .filter(meter -> meter.getId().getName().equals(FunctionMeters.NAME_PREFIX + name))
+                .flatMap(meter -> StreamSupport.stream(meter.measure().spliterator(), false))
+                .filter(measurement -> measurement.getStatistic() == statistic)
+                .toList();
+        if (measurements.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "No function has registered a metric of this type with name='%s'".formatted(name));
+        }
+        return measurements.stream().mapToDouble(Measurement::getValue).sum();
+    }
+
     /** Returns the next checkpoint of the current workers. */
     private RecoveryPoint runUntilNextCheckpoint() {
         JobRecord before = findJob();
@@ -225,6 +248,11 @@ final class HarnessCluster {
         for (int index = 0; index < WORKER_COUNT; index++) {
             SimulatedNode node = simulation.startNode("worker-" + index);
             MeterRegistry registry = new SimpleMeterRegistry();
+            registry.config().onMeterAdded(meter -> {
+                if (meter.getId().getName().startsWith(FunctionMeters.NAME_PREFIX)) {
+                    functionMeters.add(meter);
+                }
+            });
             Worker worker = new Worker(
                     new ManualClockEnvironment(node, () -> clockMillis),
                     COORDINATORS,

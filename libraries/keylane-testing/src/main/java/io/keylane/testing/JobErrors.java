@@ -25,11 +25,15 @@ final class JobErrors {
         try {
             return call.get();
         } catch (RuntimeException | Error exception) {
-            lastException = exception instanceof OperatorException || exception instanceof UnattributedException
-                    ? exception.getCause()
-                    : exception;
+            recordException(exception);
             throw exception;
         }
+    }
+
+    void recordException(Throwable exception) {
+        lastException = exception instanceof OperatorException || exception instanceof UnattributedException
+                ? exception.getCause()
+                : exception;
     }
 
     void runRecorded(Runnable action) {

@@ -5,6 +5,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.broadcast.BroadcastUpdate;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.protocol.RecordCount;
+import io.micrometer.core.instrument.Statistic;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -162,6 +163,21 @@ public final class JobHarness {
                 .filter(count -> count.outcome() == outcome)
                 .mapToLong(RecordCount::count)
                 .sum();
+    }
+
+    /**
+     * Runs until idle, and returns the value of the functions' counter {@code name}, or the number of values in their histogram. It
+     * covers all tasks and attempts, so a record that is replayed after a crash counts again.
+     */
+    public long getMetricCount(String name) {
+        runUntilIdle();
+        return (long) cluster.sumFunctionMeters(name, Statistic.COUNT);
+    }
+
+    /** Like {@link #getMetricCount}, for the sum of the values in a histogram. */
+    public double getHistogramSum(String name) {
+        runUntilIdle();
+        return cluster.sumFunctionMeters(name, Statistic.TOTAL);
     }
 
     private void restartJob(Job job, List<String> arguments) {

@@ -2,6 +2,9 @@ package io.keylane.testing;
 
 import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.Counter;
+import io.keylane.api.function.FunctionContext;
+import io.keylane.api.function.Histogram;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
@@ -112,7 +115,7 @@ final class ObjectSnapshot {
             addObject(path, optional.orElse(null));
         } else if (object instanceof AtomicReference<?> reference) {
             addObject(path, reference.get());
-        } else if (!(object instanceof Serializer) && !Proxy.isProxyClass(object.getClass())) {
+        } else if (!isEngineObject(object)) {
             entries.add(new Entry(path, object.getClass()));
             for (Field field : FIELDS.get(object.getClass())) {
                 if (!isStatic(field)) {
@@ -128,6 +131,14 @@ final class ObjectSnapshot {
         for (int index = 0; index < MAX_ELEMENT_COUNT && iterator.hasNext(); index++) {
             addObject(path + "[" + index + "]", iterator.next());
         }
+    }
+
+    private static boolean isEngineObject(Object object) {
+        return object instanceof Serializer
+                || object instanceof Counter
+                || object instanceof Histogram
+                || object instanceof FunctionContext
+                || Proxy.isProxyClass(object.getClass());
     }
 
     private static boolean isScalar(Object object) {

@@ -20,6 +20,7 @@ final class Proxies {
             "countRecord",
             "runOutputStep",
             "removeRange",
+            "emitAsync",
             "setDeadLetterInput",
             "getExpiryWatermark");
 

@@ -1,6 +1,9 @@
 package io.keylane.testing;
 
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.Counter;
+import io.keylane.api.function.FunctionContext;
+import io.keylane.api.function.Histogram;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
@@ -13,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps a keyed function, and reports a body that is not a pure function of its arguments. The engine runs a body
@@ -28,6 +33,10 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
     private final String operatorName;
     private final KeyedFunction<K, I, O> function;
     private final JobErrors errors;
+    private final BlockingCalls calls = new BlockingCalls();
+
+    /** Whether a check runs the function again, which its metrics must not count. */
+    private boolean isRepeating;
 
     PurityCheck(String operatorName, KeyedFunction<K, I, O> function, JobErrors errors) {
         this.operatorName = operatorName;
@@ -38,6 +47,41 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
     @Override
     public List<State<?>> getStates() {
         return function.getStates();
+    }
+
+    @Override
+    public void open(FunctionContext context) throws Exception {
+        try {
+            function.open(Proxies.createProxy(
+                    FunctionContext.class,
+                    (proxy, method, arguments) -> ignoreRepetitions(Proxies.invokeMethod(context, method, arguments))));
+        } catch (Exception exception) {
+            errors.recordException(exception);
+            throw exception;
+        }
+    }
+
+    @Override
+    public void close() throws Exception {
+        function.close();
+    }
+
+    private @Nullable Object ignoreRepetitions(@Nullable Object result) {
+        if (result instanceof Counter counter) {
+            return (Counter) amount -> counter.add(isRepeating ? 0 : amount);
+        } else if (result instanceof Histogram histogram) {
+            return (Histogram) value -> histogram.recordValue(isRepeating ? Double.NaN : value);
+        }
+        return result;
+    }
+
+    private <T extends @Nullable Object> T callRepetition(Supplier<T> repetition) {
+        isRepeating = true;
+        try {
+            return repetition.get();
+        } finally {
+            isRepeating = false;
+        }
     }
 
     @Override
@@ -64,7 +108,7 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
                 repetition.recording.recordCallback(errors.callRecorded(() -> Objects.requireNonNull(
                         body.apply(repetition.recording.recordReader(reader)),
                         "The keyed function returned no callback"))),
-                errors);
+                errors, calls);
         return context -> {
             reportDifference(
                     methodName, "a second call with the same arguments differs in", arrivalResult, probeBody(body));
@@ -94,7 +138,7 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
         // Callbacks may change the function, for example its buffers, as long as the body does not depend on that.
         snapshot.excludeObject(function);
         try {
-            Callback<O> callback = body.apply(reader);
+            Callback<O> callback = callRepetition(() -> body.apply(reader));
             snapshot.addObject("reads", reads);
             snapshot.addObject("callback", callback);
         } catch (RuntimeException exception) {
@@ -142,7 +186,7 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
             fieldsAfter.addInstanceFields(function);
             String change = fieldsBefore.findDifference(fieldsAfter);
             String difference =
-                    change == null ? null : recording.replayCalls(reader -> method.apply(input, reader), context);
+                    change == null ? null : PurityCheck.this.<@Nullable String>callRepetition(() -> recording.replayCalls(reader -> method.apply(input, reader), context));
             if (difference != null) {
                 errors.recordError(
                         ("%s of operator '%s' is not a pure function of its arguments and state: its callback changes %s, and"

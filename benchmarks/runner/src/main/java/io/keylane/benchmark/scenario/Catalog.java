@@ -1,6 +1,7 @@
 package io.keylane.benchmark.scenario;
 
 import io.keylane.benchmark.job.DependentReadsJob;
+import io.keylane.benchmark.job.ModelCallsJob;
 import io.keylane.benchmark.job.WideReadsJob;
 import io.keylane.benchmark.report.Metric;
 import io.keylane.node.StartupException;
@@ -28,6 +29,7 @@ public final class Catalog {
         addFlinkCases();
         addHotKeyCases();
         addLookupCases();
+        addModelCallCases();
         addStallCases();
         addFaultCases(Math.round(FAULT_SHARE_OF_PEAK * peakRate));
         addSlowMachineCases();
@@ -169,6 +171,16 @@ public final class Catalog {
 
     private Case addLookupLoad(String name, String latency) {
         return addCase(name).setRate(100_000).setSeconds(90).addArguments("--latency", latency);
+    }
+
+    private void addModelCallCases() {
+        addModelCallCase("no-hot-card");
+        addModelCallCase("hot-card").setProperty("hot_card_share", 0.05);
+        addRatio("model-calls/hot-card", "model-calls/no-hot-card", Metric.EVENTS_PER_SECOND, ">= 0.8");
+    }
+
+    private Case addModelCallCase(String variant) {
+        return addCase("model-calls/" + variant).setJob(ModelCallsJob.NAME).setWorkload("no-hot-key");
     }
 
     private void addStallCases() {

@@ -2,6 +2,6 @@ package io.keylane.api.function;
 
 /** Turns one record into any number of records. */
 @FunctionalInterface
-public interface FlatMapFunction<T, R> {
+public interface FlatMapFunction<T, R> extends FunctionLifecycle {
     void processRecord(T record, Output<R> output);
 }

@@ -69,6 +69,15 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     <Q, R> CallFuture<R> callAsync(AsyncCall<Q, R> call, Q request);
 
     /**
+     * Calls an external service after the record has released its key, so that the calls of one key overlap; {@code request} must
+     * not change meanwhile. What {@code handler} emits takes the position of this call in the key's output, and belongs to the
+     * record's checkpoint. If the handler's exception becomes a dead letter, only the handler's own output is discarded.
+     */
+    default <Q, R> void emitAsync(AsyncCall<Q, R> call, Q request, CallResultHandler<R, O> handler) {
+        throw new UnsupportedOperationException(getClass().getName() + " does not implement emitAsync");
+    }
+
+    /**
      * Sets a timer that fires once the watermark is at least {@code timeMillis}. A key has at most one timer per time
      * and tag. A timer at or below the current watermark fires before the key's next record.
      */

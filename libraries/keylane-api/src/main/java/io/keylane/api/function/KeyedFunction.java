@@ -10,7 +10,7 @@ import java.util.List;
  * finished. It must depend on its arguments only: it requests the state that it needs and returns a callback. The
  * callback runs when that state is available and all earlier records and timers of the key have finished.
  */
-public interface KeyedFunction<K, I, O> {
+public interface KeyedFunction<K, I, O> extends FunctionLifecycle {
     /** Returns every state that this function uses. */
     List<State<?>> getStates();
 

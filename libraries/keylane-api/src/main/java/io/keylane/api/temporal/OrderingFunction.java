@@ -1,6 +1,7 @@
 package io.keylane.api.temporal;
 
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.FunctionContext;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.StateReader;
@@ -50,6 +51,16 @@ public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
     public List<State<?>> getStates() {
         return Stream.concat(function.getStates().stream(), Stream.<State<?>>of(records, SEQUENCE))
                 .toList();
+    }
+
+    @Override
+    public void open(FunctionContext context) throws Exception {
+        function.open(context);
+    }
+
+    @Override
+    public void close() throws Exception {
+        function.close();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.keylane.engine.call;
 import io.keylane.api.function.AsyncCall;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +40,8 @@ public final class CallScheduler {
     /** The calls of one name. */
     static final class CallQueue {
         final CallSlots.Slots slots;
-        private final Set<Call<?, ?>> runningCalls = new LinkedHashSet<>();
-        private final ArrayDeque<Call<?, ?>> waitingCalls = new ArrayDeque<>();
+        private final Set<Call<?>> runningCalls = new LinkedHashSet<>();
+        private final ArrayDeque<Call<?>> waitingCalls = new ArrayDeque<>();
 
         /** An exponential moving average; 0 until the first call has ended. */
         double meanDurationNanos;
@@ -72,6 +74,10 @@ public final class CallScheduler {
     private final boolean isEnabled;
     private final CallSlots slots;
     private final Map<String, CallQueue> queuesByName = new TreeMap<>();
+
+    /** The batch of each declaration that has neither started nor become full. */
+    private final Map<AsyncCall<?, ?>, RequestBatch<?, ?>> openBatches = new IdentityHashMap<>();
+
     private long runningCount;
     private long timeoutCount;
 
@@ -87,8 +93,47 @@ public final class CallScheduler {
             loop.execute(() -> listener.handleResult(null, new CancellationException("A warm-up makes no calls")));
             return;
         }
+        AsyncCall.Batching<Q, R> batching = declaration.batching();
+        if (batching == null) {
+            enqueueCall(declaration, () -> declaration.function().apply(request), listener);
+            return;
+        }
+        RequestBatch<Q, R> batch = getOpenBatch(declaration, batching);
+        batch.addRequest(request, listener);
+        if (batch.isFull()) {
+            submitBatch(declaration, batch);
+            openBatches.remove(declaration);
+        }
+    }
+
+    @SuppressWarnings("unchecked") // A batch has the type arguments of its declaration.
+    private <Q, R> RequestBatch<Q, R> getOpenBatch(AsyncCall<Q, R> declaration, AsyncCall.Batching<Q, R> batching) {
+        RequestBatch<Q, R> openBatch = (RequestBatch<Q, R>) openBatches.get(declaration);
+        if (openBatch != null) {
+            return openBatch;
+        }
+        RequestBatch<Q, R> batch = new RequestBatch<>(batching);
+        openBatches.put(declaration, batch);
+        batch.deadline = loop.schedule(batching.maxDelay().toNanos(), () -> submitBatch(declaration, batch));
+        return batch;
+    }
+
+    private <Q, R> void submitBatch(AsyncCall<Q, R> declaration, RequestBatch<Q, R> batch) {
+        if (batch.tryCancelDeadline()) {
+            enqueueCall(
+                    declaration,
+                    () -> {
+                        openBatches.remove(declaration, batch);
+                        return batch.sendRequests();
+                    },
+                    batch);
+        }
+    }
+
+    private <R> void enqueueCall(
+            AsyncCall<?, ?> declaration, Supplier<CompletionStage<R>> sender, ResultListener<R> listener) {
         CallQueue queue = queuesByName.computeIfAbsent(declaration.name(), name -> new CallQueue(slots.getSlots(name)));
-        queue.waitingCalls.addLast(new Call<>(queue, declaration, request, listener));
+        queue.waitingCalls.addLast(new Call<>(queue, declaration, sender, listener));
         queue.slots.waitingQueues.add(queue);
         startWaitingCalls(queue.slots);
     }
@@ -120,6 +165,8 @@ public final class CallScheduler {
 
     /** Cancels all calls. No listener runs afterwards. */
     public void close() {
+        openBatches.values().forEach(RequestBatch::tryCancelDeadline);
+        openBatches.clear();
         for (CallQueue queue : queuesByName.values()) {
             queue.runningCalls.forEach(Call::cancelCall);
             queue.slots.runningCount -= queue.runningCalls.size();
@@ -135,7 +182,7 @@ public final class CallScheduler {
             if (slots.runningCount >= queue.waitingCalls.getFirst().declaration.maxConcurrency()) {
                 return;
             }
-            Call<?, ?> call = queue.waitingCalls.removeFirst();
+            Call<?> call = queue.waitingCalls.removeFirst();
             slots.waitingQueues.remove(queue);
             if (!queue.waitingCalls.isEmpty()) {
                 slots.waitingQueues.add(queue);
@@ -144,10 +191,10 @@ public final class CallScheduler {
         }
     }
 
-    private final class Call<Q, R> {
+    private final class Call<R> {
         private final CallQueue queue;
-        private final AsyncCall<Q, R> declaration;
-        private final Q request;
+        private final AsyncCall<?, ?> declaration;
+        private final Supplier<CompletionStage<R>> sender;
         private final ResultListener<R> listener;
         private @Nullable CompletionStage<R> result;
         private EventLoop.@Nullable ScheduledAction timeout;
@@ -157,10 +204,10 @@ public final class CallScheduler {
         /** Ends the call with its result. The thread that completes the call sets it. */
         private volatile @Nullable Runnable completion;
 
-        Call(CallQueue queue, AsyncCall<Q, R> declaration, Q request, ResultListener<R> listener) {
+        Call(CallQueue queue, AsyncCall<?, ?> declaration, Supplier<CompletionStage<R>> sender, ResultListener<R> listener) {
             this.queue = queue;
             this.declaration = declaration;
-            this.request = request;
+            this.sender = sender;
             this.listener = listener;
         }
 
@@ -172,8 +219,7 @@ public final class CallScheduler {
             startNanos = loop.getNanos();
             timeout = loop.schedule(declaration.timeout().toNanos(), this::handleTimeout);
             try {
-                result = Objects.requireNonNull(
-                        declaration.function().apply(request), "The call's function returned null");
+                result = Objects.requireNonNull(sender.get(), "The call's function returned null");
                 result.whenComplete((response, failure) -> submitCompletion(() -> finishCall(response, failure)));
             } catch (Throwable failure) {
                 submitCompletion(() -> finishCall(null, failure));

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.CallFuture;
+import io.keylane.api.function.CallResultHandler;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.KeyContext;
@@ -24,6 +25,7 @@ import io.keylane.engine.collection.KeyRange;
 import io.keylane.engine.keyed.KeyedOperator.BoundState;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.format.Entries;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +123,19 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     @Override
+    public <Q, R> void emitAsync(AsyncCall<Q, R> call, Q request, CallResultHandler<R, Object> handler) {
+        if (!getInvocation().isShadow) {
+            WriteSet writeSet = getWriteSet();
+            writeSet.asyncEmissions.add(new AsyncEmission<>(
+                    new PendingCall<>(call, Objects.requireNonNull(request, "request")),
+                    Objects.requireNonNull(handler, "handler"),
+                    writeSet.output.getSize(),
+                    writeSet.deadLetterInput));
+            SizeLimits.checkCallCount(writeSet.asyncEmissions.size(), services.budget.getMaxReadCount());
+        }
+    }
+
+    @Override
     public void setProcessingTimer(long timeMillis, String tag) {
         if (getInvocation().input instanceof Timer && getWatermark() >= TaskClock.FINAL_WATERMARK) {
             // Otherwise a periodic timer would keep bounded input from ending.
@@ -206,6 +221,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     public void runOutputStep(Runnable step, Supplier<Object> deadLetterInput) {
         int outputBytes = getWriteSet().output.getSize();
         int outcomeCount = getInvocation().getOutcomeCount();
+        List<AsyncEmission<?>> emissions = getWriteSet().asyncEmissions;
+        int emissionCount = emissions.size();
         try {
             step.run();
         } catch (Exception exception) {
@@ -213,6 +230,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
                 throw exception;
             }
             getWriteSet().output.truncate(outputBytes);
+            emissions.subList(emissionCount, emissions.size()).clear();
             getInvocation().truncateOutcomes(outcomeCount);
             try {
                 emitDeadLetter(deadLetterInput.get(), exception);

@@ -59,6 +59,15 @@ final class EffectApplier {
         return effectBytes;
     }
 
+    /** Adds output that {@link OrderedOutputs} has held back from {@link #applyEffects}. */
+    void writeLateOutput(Invocation invocation, byte[] bytes, int offset, int length) {
+        invocation.epoch.getOutbox().writeBytes(bytes, offset, length);
+        if (length >= EffectBudget.LARGE_EFFECT_BYTES) {
+            listener.handleLargeValue(invocation, length, loader.getFetchedBytes());
+        }
+        checkOutboxSize(invocation);
+    }
+
     long getFinishedRecordCount() {
         return finishedRecordCount;
     }

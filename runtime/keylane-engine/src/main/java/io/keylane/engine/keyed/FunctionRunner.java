@@ -34,6 +34,12 @@ final class FunctionRunner {
         outboxTarget.activeCallback.renewFrame();
     }
 
+    boolean isShadowRunning() {
+        Invocation invocation = activeBody.findInvocation();
+        invocation = invocation != null ? invocation : outboxTarget.findInvocation();
+        return invocation != null && invocation.isShadow;
+    }
+
     /** Runs the body, which requests state. An exception takes effect at the invocation's position in its key's order. */
     void runBody(Invocation invocation, Object key) {
         activeBody.beginCall(invocation, null);

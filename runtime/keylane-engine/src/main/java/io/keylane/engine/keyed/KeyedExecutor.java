@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyedExecutor {
 
     /** The buffers of a write set never shrink. */
-    private static final int MAX_REUSED_WRITE_SET_BYTES = 4 << 20;
+    static final int MAX_REUSED_WRITE_SET_BYTES = 4 << 20;
 
     /** Is told of progress. */
     public interface Listener {
@@ -67,6 +67,7 @@ public final class KeyedExecutor {
     private final KeyScheduler scheduler;
     private final KeyTimers keyTimers;
     private final EffectApplier effects;
+    private final OrderedOutputs outputs;
     private List<HeldBatch> heldBatches = new ArrayList<>();
     private int heldRecordCount;
     private WriteSet spareWriteSet = new WriteSet();
@@ -94,6 +95,7 @@ public final class KeyedExecutor {
         scheduler = new KeyScheduler(loader, readLimit, this::runStep);
         keyTimers = new KeyTimers(this, scheduler, timers, services, monitor, maxDeferredBytes);
         effects = new EffectApplier(cache, services.collections, keyTimers, loader, listener);
+        outputs = new OrderedOutputs(services.calls, runner, effects, pendingWork, listener);
     }
 
     public KeyTimers getTimers() {
@@ -163,7 +165,13 @@ public final class KeyedExecutor {
         startReads();
         scheduler.runReadyQueues(maxCallbackCount);
         boolean hasReadyShadows = runAhead.runReadyShadows(maxCallbackCount);
-        return scheduler.refillReadyQueues() || hasReadyShadows;
+        boolean hasReadyOutputs = outputs.writeReadyOutputs(maxCallbackCount);
+        return scheduler.refillReadyQueues() || hasReadyShadows || hasReadyOutputs;
+    }
+
+    /** Returns whether a function is running ahead, with its effects discarded. */
+    public boolean isShadowRunning() {
+        return runner.isShadowRunning();
     }
 
     public long getPendingCount() {
@@ -302,7 +310,11 @@ public final class KeyedExecutor {
     }
 
     private void finishInvocation(KeyQueue queue, Invocation owner, WriteSet writeSet) {
-        long effectBytes = effects.applyEffects(queue, owner, writeSet);
+        if (outputs.mustHoldOutput(owner, writeSet)) {
+            outputs.holdOutput(queue, owner, writeSet);
+        } else {
+            pendingWork.finishInvocation(owner, effects.applyEffects(queue, owner, writeSet));
+        }
         if (spareWriteSet.getCapacity() > MAX_REUSED_WRITE_SET_BYTES) {
             spareWriteSet = new WriteSet();
         }
@@ -310,6 +322,5 @@ public final class KeyedExecutor {
         loader.releaseReads(owner);
         readLimit.releaseReads(owner);
         queue.releaseKey();
-        pendingWork.finishInvocation(owner, effectBytes);
     }
 }

@@ -28,6 +28,10 @@ final class PendingCall<Q, R> implements CallFuture<R> {
         });
     }
 
+    boolean isComplete() {
+        return isComplete;
+    }
+
     @Override
     public R get() {
         if (!isComplete) {

@@ -44,6 +44,12 @@ final class PendingWork {
         blockedCount++;
     }
 
+    /** Follows the release of the key by a record that remains pending. */
+    void unmarkBlocked(Invocation record) {
+        blockedCount -= record.isBlocked ? 1 : 0;
+        record.isBlocked = false;
+    }
+
     void recordCall(Invocation invocation) {
         getFlow(invocation).recordCall();
     }

@@ -4,6 +4,7 @@ import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregatingState;
@@ -28,6 +29,9 @@ class RequestReader implements StateReader {
     final FunctionServices services;
     final ByteWriter keyWriter = new ByteWriter();
     private final ActiveCall activeCall;
+
+    /** See {@link AsyncEmission}. */
+    boolean isHandlerRunning;
 
     RequestReader(StateLoader loader, FunctionServices services, ActiveCall activeCall) {
         this.activeCall = activeCall;
@@ -137,6 +141,7 @@ class RequestReader implements StateReader {
     }
 
     final Invocation getInvocation() {
+        checkOutsideHandler();
         Invocation invocation = activeCall.findInvocation();
         if (invocation == null) {
             throw new IllegalStateException(
@@ -146,6 +151,7 @@ class RequestReader implements StateReader {
     }
 
     final WriteSet getWriteSet() {
+        checkOutsideHandler();
         return Objects.requireNonNull(
                 activeCall.findWriteSet(), "A KeyContext is valid only during the call that received it");
     }
@@ -176,5 +182,12 @@ class RequestReader implements StateReader {
                 keyWriter.toByteArray(),
                 state.valueSerializer(),
                 state.ttl());
+    }
+
+    private void checkOutsideHandler() {
+        if (isHandlerRunning) {
+            throw new UnattributedException(new IllegalStateException(
+                    "The handler of emitAsync must use its own Output, and no KeyContext: its record has released the key"));
+        }
     }
 }

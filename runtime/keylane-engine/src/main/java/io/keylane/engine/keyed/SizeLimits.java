@@ -56,6 +56,15 @@ public final class SizeLimits {
         }
     }
 
+    /** Like {@link #checkWriteSize}, for the calls of {@code emitAsync}. */
+    static void checkCallCount(int callCount, long maxCount) {
+        if (callCount > maxCount) {
+            throw new UnattributedException(new IllegalStateException(
+                    "One record or timer calls emitAsync over %d times, which fills the worker's heap. Raise -Xmx"
+                            .formatted(maxCount)));
+        }
+    }
+
     static void checkOutputSize(int byteCount) {
         checkSize("output of one record", byteCount, MAX_OUTPUT_BYTES);
     }

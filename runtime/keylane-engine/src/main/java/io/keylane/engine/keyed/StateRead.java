@@ -88,6 +88,6 @@ final class StateRead<V> implements StateFuture<V> {
 
     static IllegalStateException createEarlyAccessException() {
         return new IllegalStateException("StateFuture.get() is valid only in a later callback of the record or timer"
-                + " that requested the read: return a callback, or use continueWith");
+                + " that requested the read, and not in the handler of emitAsync: return a callback, or use continueWith");
     }
 }

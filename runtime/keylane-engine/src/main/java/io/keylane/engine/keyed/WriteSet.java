@@ -42,6 +42,8 @@ final class WriteSet {
     /** Output in the outbox format. */
     final ByteWriter output = new ByteWriter();
 
+    final List<AsyncEmission<?>> asyncEmissions = new ArrayList<>(0);
+
     private ByteWriter lastChunk = new ByteWriter();
 
     /** The size of the chunks before the last one. */
@@ -239,6 +241,7 @@ final class WriteSet {
         lastChunk.truncate(0);
         output.truncate(0);
         timerChanges.clear();
+        asyncEmissions.clear();
         reservation = null;
         entryCount = 0;
         hasTrackedEntry = false;

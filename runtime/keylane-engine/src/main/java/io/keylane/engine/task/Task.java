@@ -38,6 +38,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
         runGuarded(() -> {
             parts.input.connectGraph();
             parts.meters.registerMeters(parts);
+            parts.functions.openFunctions();
             parts.timers.startLoading();
             parts.input.openSources(this::scheduleRound);
             scheduleRound();
@@ -165,6 +166,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             parts.state.collections.getScanBudget().releasePermit();
             parts.services.getCalls().close();
             parts.services.getBroadcasts().close();
+            parts.functions.closeFunctions();
             parts.meters.removeMeters();
             try {
                 parts.input.closeSources();

@@ -27,6 +27,7 @@ final class TaskComponents {
     final TaskListener listener;
     final TaskClock clock;
     final TaskMeters meters;
+    final OpenFunctions functions;
 
     // The record path, in order.
     final RecordInput input;
@@ -94,6 +95,7 @@ final class TaskComponents {
         if (!limits.isPrefetchEnabled()) {
             executor.disablePrefetch();
         }
+        functions = new OpenFunctions(context, meters, executor::isShadowRunning);
         budgets = new TaskBudgets(context, epochBytes, flows, state, executor);
         var timerDispatcher = new TimerDispatcher(executor.getTimers(), assignment.keyGroupOwners().length);
         input = new RecordInput(context, this, outboxTarget, timerDispatcher, onProgress);

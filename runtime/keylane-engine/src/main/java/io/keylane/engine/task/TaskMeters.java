@@ -9,8 +9,11 @@ import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,7 @@ final class TaskMeters {
 
     private final MeterRegistry registry;
     private final Tags tags;
-    private final List<Meter> meters = new ArrayList<>();
+    private final Set<Meter> meters = new LinkedHashSet<>();
 
     /** The registry refers to the suppliers weakly. */
     private final List<LongSupplier> suppliers = new ArrayList<>();
@@ -62,6 +65,17 @@ final class TaskMeters {
         meters.add(Gauge.builder(name, supplier, value -> (double) value.getAsLong())
                 .tags(tags)
                 .register(registry));
+    }
+
+    /** Registers a meter with the task's tags, until {@link #removeMeters}. */
+    <M extends Meter> M addMeter(BiFunction<MeterRegistry, Tags, M> registration) {
+        M meter = registration.apply(registry, tags);
+        meters.add(meter);
+        return meter;
+    }
+
+    boolean hasOtherType(String name, Meter.Type type) {
+        return meters.stream().map(Meter::getId).anyMatch(id -> id.getName().equals(name) && id.getType() != type);
     }
 
     void removeMeters() {

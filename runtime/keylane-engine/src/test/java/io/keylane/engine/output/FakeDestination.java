@@ -44,7 +44,13 @@ public final class FakeDestination implements Destination {
     int unansweredTransactionNumber = -1;
 
     private final Map<Integer, List<String>> recordsByStream = new HashMap<>();
+    private final List<String> allRecords = new ArrayList<>();
     private final Map<Integer, StreamWriter> currentWriters = new HashMap<>();
+
+    /** Returns the records of all streams, in the order of their publication. */
+    public List<String> getAllRecords() {
+        return allRecords;
+    }
 
     public List<String> getRecords(int streamIndex) {
         return recordsByStream.computeIfAbsent(streamIndex, unused -> new ArrayList<>());
@@ -124,7 +130,11 @@ public final class FakeDestination implements Destination {
             if (!equals(currentWriters.get(streamIndex))) {
                 throw new IllegalStateException("The writer is fenced");
             }
-            records.forEachRecord(reader -> getRecords(streamIndex).add(reader.readUtf8(reader.getRemainingBytes())));
+            records.forEachRecord(reader -> {
+                String record = reader.readUtf8(reader.getRemainingBytes());
+                getRecords(streamIndex).add(record);
+                allRecords.add(record);
+            });
             lastProgress = progress;
             announcedCount = Math.max(0, announcedCount - 1);
             pendingCount = announcedCount > 0 && returnsEarly ? pendingCount + 1 : 0;
