@@ -1,9 +1,11 @@
 package io.keylane.kafka;
 
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.kafka.publish.OutputRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ public final class KafkaRecordWriter {
     static final byte HEADER_TAG = 3;
     static final byte NULL_HEADER_TAG = 4;
     static final byte PARTITION_TAG = 5;
+    static final byte TIMESTAMP_TAG = 6;
 
     /** Covers the bytes that Kafka's signed lengths may need beyond the stored tag and lengths of a header. */
     private static final int HEADER_OVERHEAD_BYTES = 1;
@@ -27,6 +30,7 @@ public final class KafkaRecordWriter {
     private final ByteWriter output;
     private final int fieldsStart;
     private int headerCount;
+    private long timestamp = RecordBatch.NO_TIMESTAMP;
     private int keyEnd;
     private int keyLength = OutputRecord.NULL_LENGTH;
     private @Nullable Object keyObject;
@@ -89,6 +93,26 @@ public final class KafkaRecordWriter {
         if (value != null) {
             output.writeSizedBytes(value, 0, value.length);
         }
+    }
+
+    /**
+     * Replaces the time of publication as the record's timestamp. The topic must have {@code message.timestamp.type=CreateTime} and no
+     * {@code message.timestamp.before.max.ms}, because stored output may be published much later.
+     *
+     * @throws InvalidRecordException if {@code epochMillis} is negative
+     */
+    public void setTimestamp(long epochMillis) {
+        if (epochMillis < 0) {
+            throw new InvalidRecordException("The timestamp of a Kafka record must not be negative");
+        }
+        timestamp = epochMillis;
+        output.writeByte(TIMESTAMP_TAG);
+        output.writeVarLong(Long.BYTES);
+        output.writeLong(epochMillis);
+    }
+
+    long getTimestamp() {
+        return timestamp;
     }
 
     boolean hasKey() {

@@ -40,6 +40,7 @@ final class RecordDecoder {
                 case KafkaRecordWriter.NULL_HEADER_TAG ->
                     record.addHeader(new RecordHeader(reader.readUtf8(number), null));
                 case KafkaRecordWriter.PARTITION_TAG -> partition = number;
+                case KafkaRecordWriter.TIMESTAMP_TAG -> record.setTimestamp(reader.readLong());
                 default -> throw new MalformedBytesException("Stored Kafka record has an unknown tag=" + tag);
             }
         }

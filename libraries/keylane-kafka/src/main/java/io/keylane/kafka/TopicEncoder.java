@@ -11,6 +11,7 @@ import java.util.Map;
 import org.apache.kafka.clients.producer.Partitioner;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,9 @@ final class TopicEncoder {
             throw new InvalidRecordException(("A record for Kafka topic '%s' has recordBytes=%d, but"
                             + " max.message.bytes and max.request.size allow at most %d")
                     .formatted(topic, record.getRecordBytes(), maxRecordBytes));
+        }
+        if (record.getTimestamp() != RecordBatch.NO_TIMESTAMP) {
+            settings.timestamps().checkTimestamp(topic, record.getTimestamp());
         }
         if (settings.isCompacted() && !record.hasKey()) {
             throw new InvalidRecordException(

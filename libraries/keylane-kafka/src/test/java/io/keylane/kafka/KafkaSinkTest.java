@@ -13,6 +13,7 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
@@ -81,6 +82,48 @@ class KafkaSinkTest extends BrokerFixture {
             assertThat(reader.records.get(0).headers())
                     .containsExactly(new RecordHeader("name", "é".getBytes(UTF_8)), new RecordHeader("absent", null));
         }
+    }
+
+    @Test
+    void publishesGivenTimestampsAmongDefaultOnes() throws Exception {
+        long startMillis = System.currentTimeMillis();
+        sink = openTimestampSink(topic);
+        try (StreamWriter writer = openStream(0);
+                TestReader reader = openReader()) {
+            publishValues(writer, 1, "5000", "now", "0", "1700000000000", "7");
+
+            assertThat(reader.readThrough("7")).hasSize(5);
+            List<Long> timestamps = reader.records.stream().map(record -> record.timestamp()).toList();
+            assertThat(timestamps.get(1)).isGreaterThanOrEqualTo(startMillis);
+            assertThat(timestamps).containsExactly(5000L, timestamps.get(1), 0L, 1_700_000_000_000L, 7L);
+        }
+    }
+
+    @Test
+    void refusesTimestampThatKafkaCouldRefuseOrReplace() {
+        sink = openTimestampSink(topic);
+        for (String timestamp : List.of("-1", Long.toString(Long.MAX_VALUE))) {
+            assertThatThrownBy(() -> sink.encodeRecord(timestamp, new ByteWriter()))
+                    .isInstanceOf(InvalidRecordException.class);
+        }
+        Map.of("message.timestamp.before.max.ms", "300000", "message.timestamp.type", "LogAppendTime")
+                .forEach((name, value) -> {
+                    broker.createTopic(topic + value, Map.of(name, value));
+                    assertThatThrownBy(() -> openTimestampSink(topic + value).encodeRecord("1", new ByteWriter()))
+                            .isInstanceOf(ConnectorException.class)
+                            .hasMessageContaining(name + "=" + value);
+                });
+    }
+
+    private KafkaSink<String> openTimestampSink(String topicName) {
+        KafkaSink<String> timestampSink = KafkaSink.create(cluster, topicName, (text, writer) -> {
+            if (!text.equals("now")) {
+                writer.setTimestamp(Long.parseLong(text));
+            }
+            writer.writeValue(text);
+        });
+        timestampSink.open();
+        return timestampSink;
     }
 
     /** Selects partition 0 only for the arguments that a {@code KafkaProducer} would pass. */

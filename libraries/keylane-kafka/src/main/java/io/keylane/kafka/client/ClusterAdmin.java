@@ -22,6 +22,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
@@ -155,6 +156,15 @@ public final class ClusterAdmin {
             isConfirmed &= error == Errors.NONE;
         }
         return isConfirmed;
+    }
+
+    /** Returns the topics that the client may describe, ascending, without Kafka's internal ones. */
+    public List<String> listTopics() {
+        return retries.callAnyBroker(MetadataRequest.Builder.allTopics(), MetadataResponse.class).data().topics().stream()
+                .filter(topic -> !topic.isInternal())
+                .map(MetadataResponseData.MetadataResponseTopic::name)
+                .sorted()
+                .toList();
     }
 
     /** Returns the number of registered brokers, including those that are down. */

@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable view of one record to produce. Its key and value are ranges of one array. */
 public final class OutputRecord {
     public static final int NULL_LENGTH = -1;
 
+    long timestamp;
     byte[] array = {};
     int keyOffset;
     int keyLength;
@@ -22,6 +24,7 @@ public final class OutputRecord {
         array = newArray;
         keyLength = NULL_LENGTH;
         valueLength = NULL_LENGTH;
+        timestamp = RecordBatch.NO_TIMESTAMP;
         headers.clear();
     }
 
@@ -33,6 +36,10 @@ public final class OutputRecord {
     public void setValue(int offset, int length) {
         valueOffset = offset;
         valueLength = length;
+    }
+
+    public void setTimestamp(long epochMillis) {
+        timestamp = epochMillis;
     }
 
     public void addHeader(Header header) {

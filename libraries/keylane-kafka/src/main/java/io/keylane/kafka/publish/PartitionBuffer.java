@@ -29,6 +29,9 @@ final class PartitionBuffer {
     /** A buffer is released if it is larger than this multiple of a publication's bytes. */
     private static final int MAX_CAPACITY_FACTOR = 8;
 
+    /** Is set in the length of a buffered record that starts with a timestamp of its own. */
+    private static final int TIMESTAMP_FLAG = Integer.MIN_VALUE;
+
     /**
      * Consecutive records, in a buffer of their own.
      *
@@ -49,6 +52,10 @@ final class PartitionBuffer {
     private int removedBytes;
     private int batchStart;
 
+    // Of the batch that was framed last.
+    private long baseTimestamp;
+    private long maxTimestamp;
+
     PartitionBuffer(ProducerSettings settings) {
         compression = settings.compression();
         maxBatchBytes = settings.maxBatchBytes();
@@ -57,6 +64,11 @@ final class PartitionBuffer {
     void appendRecord(OutputRecord record) {
         int start = records.getSize();
         records.writeInt(0);
+        int flags = 0;
+        if (record.timestamp != RecordBatch.NO_TIMESTAMP) {
+            flags = TIMESTAMP_FLAG;
+            records.writeLong(record.timestamp);
+        }
         writeField(record.array, record.keyOffset, record.keyLength);
         writeField(record.array, record.valueOffset, record.valueLength);
         records.writeSignedVarLong(record.headers.size());
@@ -70,13 +82,13 @@ final class PartitionBuffer {
                 writeField(header.value(), 0, header.value().length);
             }
         }
-        ByteBuffer.wrap(records.getArray()).putInt(start, records.getSize() - start - Integer.BYTES);
+        ByteBuffer.wrap(records.getArray()).putInt(start, flags | (records.getSize() - start - Integer.BYTES));
     }
 
     /** Returns the next batch. There must be an unsent record. */
     Batch buildBatch(ProducerIdAndEpoch producer, boolean isTransactional, int sequence, long timestamp) {
         ByteReader unsent = new ByteReader(records.getArray(), batchStart, getUnsentBytes());
-        int batchRecordCount = frameRecords(unsent);
+        int batchRecordCount = frameRecords(unsent, timestamp);
         ByteBuffer buffer = compression.type() == CompressionType.NONE
                 ? ByteBuffer.wrap(batchBytes.toByteArray())
                 : compressRecords();
@@ -88,8 +100,8 @@ final class PartitionBuffer {
                 RecordBatch.MAGIC_VALUE_V2,
                 compression.type(),
                 TimestampType.CREATE_TIME,
-                timestamp,
-                timestamp,
+                baseTimestamp,
+                maxTimestamp,
                 producer.producerId,
                 producer.epoch,
                 sequence,
@@ -134,7 +146,7 @@ final class PartitionBuffer {
     void removeRecords(long recordCount) {
         ByteBuffer lengths = ByteBuffer.wrap(records.getArray());
         for (long count = 0; count < recordCount && removedBytes < records.getSize(); count++) {
-            removedBytes += Integer.BYTES + lengths.getInt(removedBytes);
+            removedBytes += Integer.BYTES + (lengths.getInt(removedBytes) & ~TIMESTAMP_FLAG);
         }
         batchStart = removedBytes;
         releaseRemovedBytes();
@@ -164,21 +176,32 @@ final class PartitionBuffer {
     }
 
     /** Writes at least one record of {@code unsent} behind an empty batch header, and returns their number. */
-    private int frameRecords(ByteReader unsent) {
+    private int frameRecords(ByteReader unsent, long defaultTimestamp) {
         batchBytes.truncate(0);
         batchBytes.writeBytes(EMPTY_HEADER);
         ByteBuffer lengths = ByteBuffer.wrap(records.getArray());
         int recordCount = 0;
         while (unsent.getRemainingBytes() > 0) {
-            int length = lengths.getInt(unsent.getPosition());
+            int flaggedLength = lengths.getInt(unsent.getPosition());
+            int length = flaggedLength & ~TIMESTAMP_FLAG;
             if (recordCount > 0 && length > maxBatchBytes - batchBytes.getSize() - MAX_RECORD_PREFIX_BYTES) {
                 break;
             }
-            batchBytes.writeSignedVarLong(2L + ByteUtils.sizeOfVarint(recordCount) + length);
+            unsent.skipBytes(Integer.BYTES);
+            long timestamp = defaultTimestamp;
+            if (length != flaggedLength) {
+                timestamp = unsent.readLong();
+                length -= Long.BYTES;
+            }
+            baseTimestamp = recordCount == 0 ? timestamp : baseTimestamp;
+            maxTimestamp = recordCount == 0 ? timestamp : Math.max(maxTimestamp, timestamp);
+            long timestampDelta = timestamp - baseTimestamp;
+            batchBytes.writeSignedVarLong(
+                    1L + ByteUtils.sizeOfVarlong(timestampDelta) + ByteUtils.sizeOfVarint(recordCount) + length);
             batchBytes.writeByte(0); // Attributes.
-            batchBytes.writeByte(0); // Timestamp delta.
+            batchBytes.writeSignedVarLong(timestampDelta);
             batchBytes.writeSignedVarLong(recordCount++);
-            batchBytes.writeBytes(records.getArray(), unsent.skipBytes(Integer.BYTES + length) + Integer.BYTES, length);
+            batchBytes.writeBytes(records.getArray(), unsent.skipBytes(length), length);
         }
         return recordCount;
     }

@@ -21,7 +21,8 @@ public record TopicSettings(
         boolean isCompacted,
         int minInSyncReplicas,
         String durabilityProblem,
-        String sequenceProblem) {
+        String sequenceProblem,
+        TimestampLimits timestamps) {
     /** The broker must refuse older batches, or a paused writer could repeat one after its producer state has expired. */
     private static final long MAX_TIMESTAMP_AGE_MILLIS = 300_000;
 
@@ -33,7 +34,7 @@ public record TopicSettings(
 
     TopicSettings withSequenceProblem(String problem) {
         return new TopicSettings(
-                name, id, partitionCount, maxMessageBytes, isCompacted, minInSyncReplicas, durabilityProblem, problem);
+                name, id, partitionCount, maxMessageBytes, isCompacted, minInSyncReplicas, durabilityProblem, problem, timestamps);
     }
 
     /** {@code expirationMillis} is the brokers' {@link #EXPIRATION_CONFIG}, or -1 if unknown. */
@@ -61,7 +62,8 @@ public record TopicSettings(
                 hasPolicy(config, TopicConfig.CLEANUP_POLICY_COMPACT),
                 Math.min(replicaCount, minInSyncReplicas),
                 isUnsafe ? durabilityProblem : "",
-                findSequenceProblem(config, expirationMillis));
+                findSequenceProblem(config, expirationMillis),
+                parseTimestampLimits(config));
     }
 
     /** Returns these settings. Throws a {@link ConnectorException} for an unsafe topic, unless {@code allowsUnsafeTopics}. */
@@ -70,6 +72,16 @@ public record TopicSettings(
             throw new ConnectorException(durabilityProblem);
         }
         return this;
+    }
+
+    private static TimestampLimits parseTimestampLimits(Map<String, String> config) {
+        String problem = "";
+        if (!"CreateTime".equals(config.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG))) {
+            problem = describeValue(config, TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "CreateTime");
+        } else if (getNumber(config, TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG) != Long.MAX_VALUE) {
+            problem = describeValue(config, TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, "Kafka's default");
+        }
+        return new TimestampLimits(problem, getNumber(config, TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG));
     }
 
     private static String findSequenceProblem(Map<String, String> config, long expirationMillis) {

@@ -1,0 +1,35 @@
+package io.keylane.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class KafkaTopicsTest extends BrokerFixture {
+    @Test
+    void readsEachTopicThatMatchesAtFirstCall() {
+        Pattern pattern = Pattern.compile("payments-[a-z]+");
+        List.of("payments-us", "payments-eu", "payments-asia", "payments-eu-2", "old-payments-eu")
+                .forEach(name -> broker.createTopic(name, Map.of()));
+        KafkaSource.builder(cluster, "old-payments-eu").build().discoverPartitions();
+        JobGraph graph = new JobGraph();
+
+        List<String> topics = KafkaTopics.findTopics(cluster, pattern);
+        KafkaTopics.readTopics(graph, "input", topics, name -> KafkaSource.builder(cluster, name).build());
+        broker.createTopic("payments-africa", Map.of());
+
+        assertThat(graph.listSourceNames())
+                .containsExactly("input.payments-asia", "input.payments-eu", "input.payments-us");
+        assertThat(graph.getNodes().get(graph.getNodes().size() - 1).findSourceIndexes())
+                .hasSize(3);
+        assertThat(KafkaTopics.findTopics(cluster, pattern)).isEqualTo(topics);
+        assertThatThrownBy(() -> KafkaTopics.findTopics(cluster, Pattern.compile("refunds.*")))
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining("matches pattern='refunds.*'");
+    }
+}
