@@ -26,9 +26,10 @@ public final class KafkaTopics {
      * @throws ConnectorException if no topic matches
      */
     public static List<String> findTopics(KafkaCluster cluster, Pattern pattern) {
-        List<String> topics = TOPICS_BY_CLUSTER.computeIfAbsent(cluster.getProperties(), KafkaTopics::listTopics).stream()
-                .filter(pattern.asMatchPredicate())
-                .toList();
+        List<String> topics =
+                TOPICS_BY_CLUSTER.computeIfAbsent(cluster.getProperties(), KafkaTopics::listTopics).stream()
+                        .filter(pattern.asMatchPredicate())
+                        .toList();
         if (topics.isEmpty()) {
             throw new ConnectorException(
                     "No topic on Kafka at %s matches pattern='%s'. A topic is listed only with the permission Describe"

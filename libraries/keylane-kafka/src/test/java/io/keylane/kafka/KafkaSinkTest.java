@@ -93,7 +93,8 @@ class KafkaSinkTest extends BrokerFixture {
             publishValues(writer, 1, "5000", "now", "0", "1700000000000", "7");
 
             assertThat(reader.readThrough("7")).hasSize(5);
-            List<Long> timestamps = reader.records.stream().map(record -> record.timestamp()).toList();
+            List<Long> timestamps =
+                    reader.records.stream().map(record -> record.timestamp()).toList();
             assertThat(timestamps.get(1)).isGreaterThanOrEqualTo(startMillis);
             assertThat(timestamps).containsExactly(5000L, timestamps.get(1), 0L, 1_700_000_000_000L, 7L);
         }

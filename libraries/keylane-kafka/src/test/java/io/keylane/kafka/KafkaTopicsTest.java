@@ -20,7 +20,8 @@ class KafkaTopicsTest extends BrokerFixture {
         JobGraph graph = new JobGraph();
 
         List<String> topics = KafkaTopics.findTopics(cluster, pattern);
-        KafkaTopics.readTopics(graph, "input", topics, name -> KafkaSource.builder(cluster, name).build());
+        KafkaTopics.readTopics(graph, "input", topics, name -> KafkaSource.builder(cluster, name)
+                .build());
         broker.createTopic("payments-africa", Map.of());
 
         assertThat(graph.listSourceNames())

@@ -13,13 +13,14 @@ record ObservedCallback<O>(Callback<O> callback, JobErrors errors, BlockingCalls
     public void run(KeyContext<O> context) {
         KeyContext<O> observedContext = Proxies.createProxy(KeyContext.class, (proxy, method, arguments) -> {
             if (method.getName().equals("continueWith")) {
-                arguments[0] =
-                        new ObservedCallback<>((Callback<O>) Objects.requireNonNull(arguments[0], "callback"), errors, calls);
+                arguments[0] = new ObservedCallback<>(
+                        (Callback<O>) Objects.requireNonNull(arguments[0], "callback"), errors, calls);
             } else if (method.getName().equals("callAsync")) {
                 arguments[0] = calls.getBlockingCall((AsyncCall<?, ?>) arguments[0]);
             } else if (method.getName().equals("emitAsync")) {
                 arguments[0] = calls.getBlockingCall((AsyncCall<?, ?>) arguments[0]);
-                arguments[2] = observeHandler((CallResultHandler<?, O>) Objects.requireNonNull(arguments[2], "handler"));
+                arguments[2] =
+                        observeHandler((CallResultHandler<?, O>) Objects.requireNonNull(arguments[2], "handler"));
             }
             return Proxies.invokeMethod(context, method, arguments);
         });

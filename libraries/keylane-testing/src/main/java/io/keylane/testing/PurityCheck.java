@@ -108,7 +108,8 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
                 repetition.recording.recordCallback(errors.callRecorded(() -> Objects.requireNonNull(
                         body.apply(repetition.recording.recordReader(reader)),
                         "The keyed function returned no callback"))),
-                errors, calls);
+                errors,
+                calls);
         return context -> {
             reportDifference(
                     methodName, "a second call with the same arguments differs in", arrivalResult, probeBody(body));
@@ -185,8 +186,10 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
             ObjectSnapshot fieldsAfter = new ObjectSnapshot();
             fieldsAfter.addInstanceFields(function);
             String change = fieldsBefore.findDifference(fieldsAfter);
-            String difference =
-                    change == null ? null : PurityCheck.this.<@Nullable String>callRepetition(() -> recording.replayCalls(reader -> method.apply(input, reader), context));
+            String difference = change == null
+                    ? null
+                    : PurityCheck.this.<@Nullable String>callRepetition(
+                            () -> recording.replayCalls(reader -> method.apply(input, reader), context));
             if (difference != null) {
                 errors.recordError(
                         ("%s of operator '%s' is not a pure function of its arguments and state: its callback changes %s, and"

@@ -26,7 +26,8 @@ class FunctionLifecycleTest {
     @Test
     void opensEachFunctionOfChainedJobOncePerTask() {
         JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
-                    var first = GraphJob.keyEvents(GraphJob.readTimedEvents(graph, "events").flatMap(new CountingStep()))
+                    var first = GraphJob.keyEvents(
+                                    GraphJob.readTimedEvents(graph, "events").flatMap(new CountingStep()))
                             .orderByEventTime(Event::timeMillis)
                             .process("first", new MeasuringFunction(context -> {}));
                     GraphJob.keyEvents(first.flatMap(new CountingStep()))

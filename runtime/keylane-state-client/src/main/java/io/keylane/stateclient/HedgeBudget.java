@@ -53,7 +53,7 @@ public final class HedgeBudget {
     }
 
     /** Returns whether a hedge may go to a second replica at the same time, which only an unused budget allows. */
-    boolean admitSecondHedge() {
+    public boolean admitSecondHedge() {
         return takeTokens(TOKENS_PER_HEDGE, MAX_TOKENS / 2);
     }
 

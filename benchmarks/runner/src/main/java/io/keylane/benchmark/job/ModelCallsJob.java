@@ -10,8 +10,8 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.state.State;
 import io.keylane.examples.fraud.FraudJob;
-import io.keylane.examples.fraud.payment.Payment;
 import io.keylane.examples.fraud.card.Score;
+import io.keylane.examples.fraud.payment.Payment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -31,7 +31,8 @@ public final class ModelCallsJob implements Job {
     private static final long MODEL_MILLIS = 10;
     private static final AsyncCall<Score, Score> MODEL = AsyncCall.createBatched(
             "model",
-            scores -> new CompletableFuture<List<Score>>().completeOnTimeout(scores, MODEL_MILLIS, TimeUnit.MILLISECONDS),
+            scores ->
+                    new CompletableFuture<List<Score>>().completeOnTimeout(scores, MODEL_MILLIS, TimeUnit.MILLISECONDS),
             Duration.ofSeconds(2),
             32,
             128,
@@ -86,7 +87,8 @@ public final class ModelCallsJob implements Job {
             return (KeyContext<Score>) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {KeyContext.class}, (proxy, method, arguments) -> {
                         if (method.getName().equals("emit") && arguments.length == 1) {
-                            context.emitAsync(MODEL, (Score) arguments[0], (result, output) -> output.emit(result.get()));
+                            context.emitAsync(
+                                    MODEL, (Score) arguments[0], (result, output) -> output.emit(result.get()));
                             return null;
                         } else if (method.getName().equals("continueWith")) {
                             arguments[0] = redirectScores((Callback<Score>) arguments[0]);

@@ -12,17 +12,20 @@ import io.keylane.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.HdrHistogram.Histogram;
 
 /**
  * Looks up one card per two events of the measured phase, on a fixed schedule from which latency counts. The cards have the
- * distribution of the events. Answers go to a file, so that no long garbage collection delays a request.
+ * distribution of the events. Another thread parses the answers and writes them to a file, so that neither that nor a long garbage collection delays a request.
  *
  * <p>Thread ownership: {@code loop}, until {@code completion} is done.
  */
@@ -44,6 +47,8 @@ final class LookupSender {
     private final SplittableRandom random;
     private final DataOutput answers;
     private final CompletableFuture<Boolean> completion;
+    private final ExecutorService answerWriter =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("answers", true));
     private long nextEventIndex;
     private int openRequestCount;
 
@@ -101,7 +106,8 @@ final class LookupSender {
             if (manifest.isInSteadyState(eventIndex)) {
                 latencies.recordValue(manifest.computeLatencyMicros(eventIndex, nowMicros));
             }
-            storeAnswers(cardIds, ByteBufUtil.getBytes(response.content()), nowMicros);
+            byte[] body = ByteBufUtil.getBytes(response.content());
+            answerWriter.execute(() -> storeAnswers(cardIds, body, nowMicros));
         } else if (errorCount++ == 0) {
             System.err.println("The first error is " + response.content().toString(UTF_8));
         }
@@ -121,14 +127,14 @@ final class LookupSender {
                                 nowMicros)
                         .writeAnswer(answers);
             }
-        } catch (IOException exception) {
+        } catch (IOException | RuntimeException exception) {
             completion.completeExceptionally(exception);
         }
     }
 
     private void completeIfFinished() {
         if (openRequestCount == 0 && nextEventIndex >= manifest.endIndex()) {
-            completion.complete(true);
+            answerWriter.execute(() -> completion.complete(true));
         }
     }
 }

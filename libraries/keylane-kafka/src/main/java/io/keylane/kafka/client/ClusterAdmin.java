@@ -160,7 +160,11 @@ public final class ClusterAdmin {
 
     /** Returns the topics that the client may describe, ascending, without Kafka's internal ones. */
     public List<String> listTopics() {
-        return retries.callAnyBroker(MetadataRequest.Builder.allTopics(), MetadataResponse.class).data().topics().stream()
+        return retries
+                .callAnyBroker(MetadataRequest.Builder.allTopics(), MetadataResponse.class)
+                .data()
+                .topics()
+                .stream()
                 .filter(topic -> !topic.isInternal())
                 .map(MetadataResponseData.MetadataResponseTopic::name)
                 .sorted()

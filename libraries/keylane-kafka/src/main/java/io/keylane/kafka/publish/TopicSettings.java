@@ -34,7 +34,15 @@ public record TopicSettings(
 
     TopicSettings withSequenceProblem(String problem) {
         return new TopicSettings(
-                name, id, partitionCount, maxMessageBytes, isCompacted, minInSyncReplicas, durabilityProblem, problem, timestamps);
+                name,
+                id,
+                partitionCount,
+                maxMessageBytes,
+                isCompacted,
+                minInSyncReplicas,
+                durabilityProblem,
+                problem,
+                timestamps);
     }
 
     /** {@code expirationMillis} is the brokers' {@link #EXPIRATION_CONFIG}, or -1 if unknown. */

@@ -204,7 +204,11 @@ public final class CallScheduler {
         /** Ends the call with its result. The thread that completes the call sets it. */
         private volatile @Nullable Runnable completion;
 
-        Call(CallQueue queue, AsyncCall<?, ?> declaration, Supplier<CompletionStage<R>> sender, ResultListener<R> listener) {
+        Call(
+                CallQueue queue,
+                AsyncCall<?, ?> declaration,
+                Supplier<CompletionStage<R>> sender,
+                ResultListener<R> listener) {
             this.queue = queue;
             this.declaration = declaration;
             this.sender = sender;

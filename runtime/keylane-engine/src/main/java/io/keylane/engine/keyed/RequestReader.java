@@ -186,8 +186,9 @@ class RequestReader implements StateReader {
 
     private void checkOutsideHandler() {
         if (isHandlerRunning) {
-            throw new UnattributedException(new IllegalStateException(
-                    "The handler of emitAsync must use its own Output, and no KeyContext: its record has released the key"));
+            throw new UnattributedException(
+                    new IllegalStateException(
+                            "The handler of emitAsync must use its own Output, and no KeyContext: its record has released the key"));
         }
     }
 }

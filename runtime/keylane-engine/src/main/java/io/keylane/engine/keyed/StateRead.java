@@ -87,7 +87,8 @@ final class StateRead<V> implements StateFuture<V> {
     }
 
     static IllegalStateException createEarlyAccessException() {
-        return new IllegalStateException("StateFuture.get() is valid only in a later callback of the record or timer"
-                + " that requested the read, and not in the handler of emitAsync: return a callback, or use continueWith");
+        return new IllegalStateException(
+                "StateFuture.get() is valid only in a later callback of the record or timer"
+                        + " that requested the read, and not in the handler of emitAsync: return a callback, or use continueWith");
     }
 }

@@ -28,8 +28,8 @@ public final class FunctionMeters {
 
     Counter getCounter(String operatorName, String name) {
         checkName(name, Meter.Type.COUNTER);
-        var counter = taskMeters.addMeter((registry, tags) ->
-                registry.counter(NAME_PREFIX + name, tags.and("operator", operatorName)));
+        var counter = taskMeters.addMeter(
+                (registry, tags) -> registry.counter(NAME_PREFIX + name, tags.and("operator", operatorName)));
         BooleanSupplier isSpeculative = createSpeculationCheck();
         return amount -> {
             if (amount < 0) {
@@ -44,10 +44,11 @@ public final class FunctionMeters {
     Histogram getHistogram(String operatorName, String name, double[] upperBounds) {
         checkName(name, Meter.Type.DISTRIBUTION_SUMMARY);
         checkBounds(name, upperBounds);
-        DistributionSummary summary = taskMeters.addMeter((registry, tags) -> DistributionSummary.builder(NAME_PREFIX + name)
-                .serviceLevelObjectives(upperBounds)
-                .tags(tags.and("operator", operatorName))
-                .register(registry));
+        DistributionSummary summary =
+                taskMeters.addMeter((registry, tags) -> DistributionSummary.builder(NAME_PREFIX + name)
+                        .serviceLevelObjectives(upperBounds)
+                        .tags(tags.and("operator", operatorName))
+                        .register(registry));
         BooleanSupplier isSpeculative = createSpeculationCheck();
         return value -> {
             if (!Double.isNaN(value) && !isSpeculative.getAsBoolean()) {
@@ -63,7 +64,8 @@ public final class FunctionMeters {
     }
 
     private void checkName(String name, Meter.Type type) {
-        if (!NAME_PATTERN.matcher(name).matches() || RESERVED_PATTERN.matcher(name).matches()) {
+        if (!NAME_PATTERN.matcher(name).matches()
+                || RESERVED_PATTERN.matcher(name).matches()) {
             throw new IllegalArgumentException(
                     "The metric name='%s' must match %s and not %s".formatted(name, NAME_PATTERN, RESERVED_PATTERN));
         }

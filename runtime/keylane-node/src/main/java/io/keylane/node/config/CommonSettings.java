@@ -43,7 +43,7 @@ public final class CommonSettings {
     public static final Setting<Duration> POLL_INTERVAL = new Setting<>(
             "node.poll-interval",
             "2ms",
-            "The shortest time between two batches of storage reads on a connection, and of input for a task. A longer one saves CPU time. Barriers, segments and control messages never wait.",
+            "The shortest time between two batches of storage reads on a connection, and of input for a task. A longer one saves CPU time. Barriers, segments, lookups and control messages never wait.",
             SettingParsers.createDurationParser("0ms", "10ms"));
     public static final Setting<List<NodeEndpoint>> COORDINATORS = new Setting<>(
             "cluster.coordinators",

@@ -149,8 +149,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        // Only reads come in many small packets. The rest of a large message is not delayed.
-        if (result != null && result.trafficClass() == TrafficClass.REQUEST && !decoder.hasPartialFrame()) {
+        // Only reads come in many small packets. The rest of a large message is not delayed, nor a gateway's lookup.
+        if (result != null
+                && result.trafficClass() == TrafficClass.REQUEST
+                && !decoder.hasPartialFrame()
+                && !getPeerName().startsWith(CertificateScope.TOOL_NAME_PREFIX)) {
             loop.pauseUntilNextBatch(channel);
         }
     }

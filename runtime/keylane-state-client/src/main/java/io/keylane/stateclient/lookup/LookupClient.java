@@ -45,11 +45,11 @@ public final class LookupClient implements MessageHandler {
     private static final long MAX_RESULT_BYTES = 16 << 20;
     private static final long MAX_PENDING_BYTES = 128 << 20;
 
-    /** The shortest hedge delay exceeds the default {@code node.poll-interval}. */
+    /** The shortest hedge delay is what a collection pause of a storage node adds to a lookup. */
     private static final ClientSettings RETRY_SETTINGS = new ClientSettings(
             MAX_PENDING_KEY_COUNT,
             true,
-            TimeUnit.MILLISECONDS.toNanos(3),
+            TimeUnit.MILLISECONDS.toNanos(1),
             ClientSettings.DEFAULT.retryTimeoutNanos(),
             TimeUnit.MILLISECONDS.toNanos(50),
             ClientSettings.DEFAULT.probeIntervalNanos(),
@@ -283,6 +283,10 @@ public final class LookupClient implements MessageHandler {
                                 .formatted(index, timeout.toMillis(), describeDelay(key)));
             } else if (key.state == null && key.earlyResult == null && admitRepetition(pending, key, nowNanos)) {
                 hedgePolicy.recordRepetition(sendQuery(pending, index), nowNanos);
+                // A lookup waits for its slowest key, so the latency of hedges determines its 99th percentile.
+                if (key.transmissionCount == 2 && key.responseCount == 0 && hedgeBudget.admitSecondHedge()) {
+                    sendQuery(pending, index);
+                }
             }
         }
         if (!pending.isEnded) {
