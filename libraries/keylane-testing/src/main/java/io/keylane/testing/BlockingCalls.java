@@ -3,7 +3,6 @@ package io.keylane.testing;
 import io.keylane.api.function.AsyncCall;
 import java.time.Duration;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -17,7 +16,7 @@ import java.util.concurrent.TimeoutException;
  */
 final class BlockingCalls {
     /** Only requests to one instance share a batch. */
-    private final Map<AsyncCall<?, ?>, AsyncCall<?, ?>> batchedCalls = new IdentityHashMap<>();
+    private final IdentityHashMap<AsyncCall<?, ?>, AsyncCall<?, ?>> batchedCalls = new IdentityHashMap<>();
 
     <Q, R> AsyncCall<?, ?> getBlockingCall(AsyncCall<Q, R> call) {
         AsyncCall.Batching<Q, R> batching = call.batching();

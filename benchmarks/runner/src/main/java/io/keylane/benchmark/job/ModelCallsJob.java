@@ -72,6 +72,7 @@ public final class ModelCallsJob implements Job {
             return delegate.processTimer(cardId, timer, reader);
         }
 
+        @SuppressWarnings("ReferenceEquality") // A task passes the same context to all callbacks.
         private Callback<Score> redirectScores(Callback<Score> callback) {
             return context -> {
                 if (context != engineContext) {

@@ -76,7 +76,7 @@ public final class CallScheduler {
     private final Map<String, CallQueue> queuesByName = new TreeMap<>();
 
     /** The batch of each declaration that has neither started nor become full. */
-    private final Map<AsyncCall<?, ?>, RequestBatch<?, ?>> openBatches = new IdentityHashMap<>();
+    private final IdentityHashMap<AsyncCall<?, ?>, RequestBatch<?, ?>> openBatches = new IdentityHashMap<>();
 
     private long runningCount;
     private long timeoutCount;
