@@ -34,3 +34,9 @@ compilation and JSON. That fixed part is most of the value state's figure, so th
 
 With 10,000, speculative runs had 47% of the samples. They now merge nothing. Sketches went from 512 to 256 registers, tokens from a sorted array to a hash table, and
 the variance lost its division per point. These changes were not timed apart.
+
+## A state that an upgrade adds
+
+It started empty, but `isComplete()` was true. The catalog now stores a `MissedInput` for each added state, and values are complete once the longest window starts at or after the highest missed event time.
+The job's watermark is no such bound, because partitions and records run ahead of it. The bound is the highest partition watermark plus the out-of-orderness plus 1 ms.
+The larger out-of-orderness of both versions counts, since 0.3.0 stored none. Exports do not carry the bound yet.

@@ -121,6 +121,10 @@ public final class DataStream<T> {
         addOperation(new Operation.Write<>(effectiveSink));
     }
 
+    GraphNode getNode() {
+        return node;
+    }
+
     JobGraph getGraph() {
         return graph;
     }

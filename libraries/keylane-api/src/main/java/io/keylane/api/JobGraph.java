@@ -2,6 +2,7 @@ package io.keylane.api;
 
 import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.broadcast.BroadcastState;
+import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
 import io.keylane.api.function.SideOutput;
@@ -40,6 +41,7 @@ public final class JobGraph {
             throw new IllegalArgumentException("Job '%s' has no source".formatted(job.getName()));
         }
         graph.nodes.forEach(graph::checkDeadLettersConsumed);
+        Backfill.checkGraph(graph);
         return graph;
     }
 
@@ -156,6 +158,18 @@ public final class JobGraph {
                 .filter(type::isInstance)
                 .map(type::cast)
                 .toList();
+    }
+
+    /** Returns the backfills whose records reach {@code node}. */
+    public List<ReplaySource.Options> listBackfills(GraphNode node) {
+        List<ReplaySource.Options> backfills = new ArrayList<>();
+        for (int index : node.findSourceIndexes()) {
+            if (nodes.get(index).operation() instanceof Operation.Read<?> read
+                    && read.source() instanceof ReplaySource<?> replay) {
+                backfills.add(replay.getOptions());
+            }
+        }
+        return backfills;
     }
 
     public List<String> listSourceNames() {

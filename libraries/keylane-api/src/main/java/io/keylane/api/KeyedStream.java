@@ -1,5 +1,6 @@
 package io.keylane.api;
 
+import io.keylane.api.rolling.BackfilledFunction;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.Either;
 import io.keylane.api.function.InvalidRecordException;
@@ -104,6 +105,10 @@ public final class KeyedStream<K, T> {
      * by arrival. A record that is behind the watermark is processed at once, and counted as late.
      */
     public KeyedStream<K, T> orderByEventTime(ToLongFunction<? super T> eventTimeMillis) {
+        if (Backfill.isBackfilled(input)) {
+            throw new IllegalArgumentException(
+                    "orderByEventTime cannot order the records of a Backfill, which have no watermark");
+        }
         return new KeyedStream<>(input, keySelector, keySerializer, recordSerializer, deadLetters, eventTimeMillis);
     }
 
@@ -139,6 +144,15 @@ public final class KeyedStream<K, T> {
     public <O> DataStream<O> aggregateRolling(
             String name, RollingState<T> state, BiFunction<? super T, RollingValues, ? extends O> mapper) {
         return process(name, new RollingFunction<K, T, O>(state, mapper));
+    }
+
+    /** Also stores {@code missedRecords}, which derive from a {@link Backfill}, and emits nothing until that has finished. */
+    public <O> DataStream<O> aggregateRolling(
+            String name,
+            RollingState<T> state,
+            KeyedStream<K, T> missedRecords,
+            BiFunction<? super T, RollingValues, ? extends O> mapper) {
+        return connect(missedRecords).process(name, new BackfilledFunction<K, T, O>(state, mapper));
     }
 
     public Serializer<T> getRecordSerializer() {

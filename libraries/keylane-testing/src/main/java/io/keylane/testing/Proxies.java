@@ -22,7 +22,7 @@ final class Proxies {
             "removeRange",
             "emitAsync",
             "setDeadLetterInput",
-            "getExpiryWatermark");
+            "getMaxMissedEventTime", "getExpiryWatermark");
 
     private Proxies() {}
 

@@ -1,5 +1,6 @@
 package io.keylane.testing;
 
+import java.util.function.Consumer;
 import io.keylane.api.JobGraph;
 import io.keylane.api.KeyedStream;
 import io.keylane.api.serialization.Serializer;
@@ -49,9 +50,13 @@ final class RandomInput {
     }
 
     static void addWithFailures(JobHarness harness, String sourceName, List<Payment> payments, Random random) {
+        addWithFailures(harness, payments, random, part -> harness.addRecords(sourceName, part));
+    }
+
+    static void addWithFailures(JobHarness harness, List<Payment> payments, Random random, Consumer<List<Payment>> appender) {
         for (int start = 0; start < payments.size(); ) {
             int end = Math.min(payments.size(), start + 1 + random.nextInt(1 + payments.size() / 3));
-            harness.addRecords(sourceName, payments.subList(start, end));
+            appender.accept(payments.subList(start, end));
             switch (random.nextInt(3)) {
                 case 0 -> harness.crashAndRestore();
                 case 1 -> harness.rescaleWorkers(random.nextInt(1, 5));

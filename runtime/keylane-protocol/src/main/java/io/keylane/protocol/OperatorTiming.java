@@ -1,5 +1,6 @@
 package io.keylane.protocol;
 
+import org.jspecify.annotations.Nullable;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
@@ -17,8 +18,18 @@ import java.util.TreeMap;
  * @param dependsOnTime whether its function handles timers or declares an output delay
  * @param predecessors the keyed operators whose output reaches it, each with the longest sum of the output delays on a
  *     path, in milliseconds
+ * @param maxOutOfOrdernessMillis the highest of the job's sources, in a catalog also of earlier versions; null without event time,
+ *     and if release 0.3.0 stored the timing
  */
-public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors) {
+public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors, @Nullable Long maxOutOfOrdernessMillis) {
+    public OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors) {
+        this(inputDelayMillis, dependsOnTime, predecessors, null);
+    }
+
+    OperatorTiming withMaxOutOfOrderness(long millis) {
+        return new OperatorTiming(inputDelayMillis, dependsOnTime, predecessors, millis);
+    }
+
     static OperatorTiming describeOperator(JobGraph graph, GraphNode operator, KeyedFunction<?, ?, ?> function) {
         long inputDelayMillis = 0;
         for (int keyedDepth = 1; keyedDepth < operator.keyedDepth(); keyedDepth++) {
@@ -27,7 +38,7 @@ public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<S
         return new OperatorTiming(
                 inputDelayMillis,
                 function.getOutputDelayMillis() > 0 || handlesTimers(function),
-                findPredecessors(graph, operator));
+                findPredecessors(graph, operator), graph.getOperations(Operation.EventTime.class).stream().map(eventTime -> eventTime.maxOutOfOrdernessMillis()).max(Long::compare).orElse(null));
     }
 
     private static boolean handlesTimers(KeyedFunction<?, ?, ?> function) {

@@ -1,5 +1,7 @@
 package io.keylane.protocol;
 
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.KeyFormats;
@@ -169,11 +171,28 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                         declared.withKeyFormats(
                                         mergeKeyFormats(stored, declared, StateSchema::keyFormat),
                                         mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat))
-                                .continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator())));
+                                .continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator())).withMissedInput(stored.missedInput() == null ? declared.missedInput() : stored.missedInput()));
                 newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
             }
         }
         return new StateCatalog(List.copyOf(newSchemas), List.copyOf(newFormats), StorageKeys.LAYOUT_VERSION);
+    }
+
+    public StateCatalog mapSchemas(UnaryOperator<StateSchema> mapper) {
+        return new StateCatalog(schemas.stream().map(mapper).toList(), valueFormats, layoutVersion);
+    }
+
+    /** Returns whether a state with the names of {@code schema} exists and is not removed. */
+    public boolean declaresState(StateSchema schema) {
+        return findStateId(selectStates(schemas), schema.operator(), schema.state()) >= 0;
+    }
+
+    /** Returns the backfills of the states that are not removed. */
+    public List<MissedInput.Backfill> listBackfills() {
+        return selectStates(schemas).stream()
+                .flatMap(schema -> Stream.ofNullable(schema.missedInput()))
+                .flatMap(missed -> Stream.ofNullable(missed.backfill()))
+                .toList();
     }
 
     private List<String> extendHistory(int stateId, String declaredFormat) {
@@ -218,6 +237,11 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
         } else if (!stored.acceptsTtl(declared.ttlMillis())) {
             return describeChange("ttl", describeTtl(stored), describeTtl(declared))
                     + ". Export and import the state to apply that to its entries";
+        }
+        MissedInput missed = declared.missedInput();
+        String backfillConflict = missed == null ? null : missed.findConflict(stored.missedInput());
+        if (backfillConflict != null) {
+            return backfillConflict;
         }
         return valueFormats.get(stateId).stream()
                 .map(format -> FormatEvolution.findConflict(format, declared.valueFormat()))

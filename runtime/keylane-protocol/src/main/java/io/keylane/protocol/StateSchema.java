@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     confirmation that the source, operator or state named by {@code operator} may be missing
  * @param timing only for {@link Kind#TIMERS}; null if release 0.2.0 or earlier stored the schema
  * @param ttlChanges null in a declaration, and unless the TTL has changed
+ * @param missedInput only for the head of a rolling state
  */
 public record StateSchema(
         String operator,
@@ -33,8 +34,8 @@ public record StateSchema(
         long ttlMillis,
         boolean isRemoved,
         @Nullable OperatorTiming timing,
-        @Nullable TtlHistory ttlChanges) {
-    /** Creates a schema without {@code ttlChanges}. */
+        @Nullable TtlHistory ttlChanges, @Nullable MissedInput missedInput) {
+    /** Creates a schema without {@code ttlChanges} and {@code missedInput}. */
     public StateSchema(
             String operator,
             String state,
@@ -45,7 +46,7 @@ public record StateSchema(
             long ttlMillis,
             boolean isRemoved,
             @Nullable OperatorTiming timing) {
-        this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, null);
+        this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, null, null);
     }
 
     /** Creates a schema without {@code timing}. */
@@ -107,7 +108,7 @@ public record StateSchema(
                         mapKeyFormat,
                         state.getValueSerializer().getValueFormat(),
                         state.getTtlMillis(),
-                        false));
+                        false).withMissedInput(MissedInput.describeState(graph, node, state)));
             }
         }
         graph.getConfirmedRemovals().forEach(name -> schemas.add(confirmRemoval(name)));
@@ -130,12 +131,12 @@ public record StateSchema(
                 ttlMillis,
                 isRemoved,
                 timing,
-                ttlChanges);
+                ttlChanges, missedInput);
     }
 
     StateSchema markRemoved() {
         return new StateSchema(
-                operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing, ttlChanges);
+                operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing, ttlChanges, missedInput);
     }
 
     public TtlHistory resolveTtlHistory() {
@@ -165,7 +166,20 @@ public record StateSchema(
                 ttlMillis,
                 isRemoved,
                 timing,
-                history == null ? null : history.lowerWatermarks(watermark));
+                history == null ? null : history.lowerWatermarks(watermark), missedInput);
+    }
+
+    StateSchema withTiming(OperatorTiming newTiming) {
+        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, newTiming, ttlChanges, missedInput);
+    }
+
+    public StateSchema withMissedInput(@Nullable MissedInput newMissedInput) {
+        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, ttlChanges, newMissedInput);
+    }
+
+    /** Returns what {@code KeyContext.getMaxMissedEventTime} does. */
+    public long computeMaxMissedEventTime() {
+        return missedInput == null ? Long.MIN_VALUE : missedInput.computeMaxEventTime();
     }
 
     /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */

@@ -167,7 +167,11 @@ public final class HybridSource<T> implements Source<T> {
         return partitions;
     }
 
-    private static List<PartitionOffset> selectLiveOffsets(List<PartitionOffset> offsets) {
+    Source<T> getLiveSource() {
+        return live;
+    }
+
+    static List<PartitionOffset> selectLiveOffsets(List<PartitionOffset> offsets) {
         List<PartitionOffset> liveOffsets = new ArrayList<>();
         for (PartitionOffset start : offsets) {
             Matcher identity = LIVE_IDENTITY.matcher(start.identity());

@@ -44,7 +44,7 @@ public interface Source<T> {
         return KeyMovement.NEVER;
     }
 
-    /** Precedes the readers of each attempt, unless the source's keys never move. It must not block. */
+    /** Precedes the readers of each attempt, unless the source's keys never move. It must not block, nor affect open readers. */
     default void setAlignment(ReaderAlignment alignment) {}
 
     /**

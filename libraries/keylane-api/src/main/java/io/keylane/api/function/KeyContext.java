@@ -125,6 +125,14 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     }
 
     /**
+     * Returns the highest event time that the sources read without the rolling state whose head is {@code state}, or {@link
+     * Long#MIN_VALUE}. It is {@link Long#MAX_VALUE} until the state's backfill has finished.
+     */
+    default long getMaxMissedEventTime(State<?> state) {
+        return Long.MIN_VALUE;
+    }
+
+    /**
      * Returns the highest {@link KeyedFunction#getCleanupWatermark} of this operator before the last restart, in any version
      * of the job. The windows that end at or before it may be gone, even if this version would keep them.
      */

@@ -57,6 +57,10 @@ final class KeyHistory {
         }
     }
 
+    boolean isWindowStartExpired(long endTime) {
+        return state.computeEarliestStart(endTime) < expiredTime;
+    }
+
     boolean isExpired(long timeMillis) {
         return timeMillis <= expiredTime;
     }
@@ -124,14 +128,14 @@ final class KeyHistory {
         return getTree().missingIds.isEmpty();
     }
 
-    RollingValues computeValues(long endTime, List<List<Span>> windows) {
+    RollingValues computeValues(long endTime, List<List<Span>> windows, long maxMissedEventTime) {
         Object[][] results = new Object[windows.size()][];
         for (int index = 0; index < results.length; index++) {
             boolean hasSameRecords =
                     index > 0 && getFirstTime(windows.get(index)) == getFirstTime(windows.get(index - 1));
             results[index] = hasSameRecords ? results[index - 1] : features.computeResults(windows.get(index));
         }
-        return new RollingValues(state, endTime, state.computeEarliestStart(endTime) >= expiredTime, results);
+        return new RollingValues(state, endTime, state.computeEarliestStart(endTime) >= Math.max(expiredTime, maxMissedEventTime), results);
     }
 
     private boolean collectTreeSpans(WindowCursor cursor, long startTime, long endTime, List<Span> result) {

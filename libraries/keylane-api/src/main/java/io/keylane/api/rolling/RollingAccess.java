@@ -30,7 +30,7 @@ public final class RollingAccess<T> {
     public <O> void addRecord(T record, KeyContext<O> context, RollingCallback<O> callback) {
         long timeMillis = state.eventTimeMillis.applyAsLong(record);
         computeValues(createPoint(record, timeMillis, context), timeMillis, context, (values, next) -> {
-            if (!values.isComplete()) {
+            if (!values.isComplete() && getHistory(next).isWindowStartExpired(timeMillis)) {
                 next.countRecord(RecordOutcome.LATE);
             }
             callback.run(values, next);
@@ -40,6 +40,18 @@ public final class RollingAccess<T> {
     /** Adds {@code record} without computing any value, and then runs {@code callback}. */
     public <O> void storeRecord(T record, KeyContext<O> context, Callback<O> callback) {
         storePoint(createPoint(record, state.eventTimeMillis.applyAsLong(record), context), context, callback);
+    }
+
+    /** Adds a record of a backfill. One that has expired is ignored, and not counted as dropped. */
+    public void storeMissedRecord(T record, KeyContext<?> context) {
+        long timeMillis = state.eventTimeMillis.applyAsLong(record);
+        if (!getHistory(context).isExpired(timeMillis)) {
+            storePoint(state.features.createPoint(record, timeMillis), context, next -> {});
+        }
+    }
+
+    boolean isBackfilling(KeyContext<?> context) {
+        return context.getMaxMissedEventTime(state.head) == Long.MAX_VALUE;
     }
 
     /** Passes the values of the windows that end at {@code timeMillis} to {@code callback}. */
@@ -78,7 +90,7 @@ public final class RollingAccess<T> {
             loadNodes(context, next -> computeValues(pendingPoint, timeMillis, next, callback));
         } else {
             writeChanges(context);
-            callback.run(current.computeValues(timeMillis, windows), context);
+            callback.run(current.computeValues(timeMillis, windows, context.getMaxMissedEventTime(state.head)), context);
         }
     }
 
@@ -90,7 +102,7 @@ public final class RollingAccess<T> {
         } else {
             callback.run(
                     new KeyHistory(state, null, Long.MIN_VALUE)
-                            .computeValues(timeMillis, Collections.nCopies(state.windowMillis.length, List.of())),
+                            .computeValues(timeMillis, Collections.nCopies(state.windowMillis.length, List.of()), Long.MIN_VALUE),
                     context);
         }
     }

@@ -8,12 +8,14 @@ public final class RollingQuery {
     private final RollingState<?> state;
     private final KeyHistory history;
     private final long expiryWatermark;
+    private final long maxMissedEventTime;
     private final long timeMillis;
 
     /** The windows end just after the watermark, or at the key's latest record if that is later. */
-    public RollingQuery(RollingState<?> state, byte @Nullable [] headBytes, long expiryWatermark) {
+    public RollingQuery(RollingState<?> state, byte @Nullable [] headBytes, long expiryWatermark, long maxMissedEventTime) {
         this.state = state;
         this.expiryWatermark = expiryWatermark;
+        this.maxMissedEventTime = maxMissedEventTime;
         history = new KeyHistory(
                 state,
                 headBytes == null ? null : state.head.getValueSerializer().fromBytes(headBytes),
@@ -24,7 +26,7 @@ public final class RollingQuery {
     /** Returns null if it needs the nodes of {@link #takeMissingKeys}. */
     public @Nullable RollingValues findValues() {
         List<List<Span>> windows = history.findWindowSpans(timeMillis);
-        return windows == null ? null : history.computeValues(timeMillis, windows);
+        return windows == null ? null : history.computeValues(timeMillis, windows, maxMissedEventTime);
     }
 
     /** Returns serialized map keys of the state {@link RollingState#getNodeStateName}. */

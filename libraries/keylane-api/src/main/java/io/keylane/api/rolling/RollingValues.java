@@ -25,7 +25,7 @@ public final class RollingValues {
         return timeMillis;
     }
 
-    /** Returns false if the time is beyond the allowed lateness, so that the oldest records of a window may have expired. */
+    /** Returns false if a window may lack records that have expired, or that the job read before the state was added and no finished backfill has supplied. */
     public boolean isComplete() {
         return isComplete;
     }

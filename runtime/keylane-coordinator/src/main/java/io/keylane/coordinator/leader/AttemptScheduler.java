@@ -1,5 +1,7 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.protocol.StateSchema;
+import io.keylane.coordinator.planning.CatalogPlanner;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.context.LeaderContext;
@@ -177,14 +179,18 @@ final class AttemptScheduler {
                 exclusions.computeSpeeds(),
                 !exclusions.listIncidents(job).isEmpty(),
                 tracker::isAlignmentFinished);
+        List<StateSchema> schemas = registrations.get(0).schemas();
+        Failure reusedSource = CatalogPlanner.findReusedSource(job, attempt, schemas);
+        if (reusedSource != null) {
+            return createFailureHalt(job, tracker, reusedSource);
+        }
         return new StartAttempt(
                 context.settings.checkpoints().mode().isElastic(attempt)
                         ? attempt.withElasticEpochs(
                                 registrations.get(0).exchangeFingerprint(),
                                 registrations.stream().allMatch(WorkerRegistration::hasLocalRecovery))
                         : attempt,
-                job.storedCatalog()
-                        .withSchemas(registrations.get(0).schemas(), job.recoveryPoint()::computeMaxExpiryWatermark),
+                CatalogPlanner.planCatalog(job, attempt, schemas, context.environment.getEpochMillis()),
                 tracker.declineAll(job, "The attempt ended: " + cause),
                 exclusions.listUnrecordedIncidents(job));
     }
@@ -267,6 +273,8 @@ final class AttemptScheduler {
     private @Nullable String findChangeCause(JobRecord job, CheckpointTracker tracker) {
         if (!hasPhaseTimedOut() && LaneScheduler.isMoving(job, tracker)) {
             return null;
+        } else if (job.hasAttemptCompletedCheckpoint() && !job.isReplaying() && CatalogPlanner.hasExhaustedBackfill(job)) {
+            return "a backfill has read all its input";
         }
         String rebalanceCause = lanes.findRebalanceCause(job);
         String cause = rescaling.findCause(job, tracker);

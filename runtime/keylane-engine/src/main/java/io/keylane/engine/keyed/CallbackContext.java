@@ -185,6 +185,11 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     @Override
+    public long getMaxMissedEventTime(State<?> state) {
+        return getInvocation().key.operator.getBoundState(state).maxMissedEventTime();
+    }
+
+    @Override
     public long getRestoredCleanupWatermark() {
         OperatorKey key = getInvocation().key;
         return key.operator.restoredCleanupWatermarks[key.shard];

@@ -1,5 +1,6 @@
 package io.keylane.engine.source;
 
+import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceReader;
@@ -95,6 +96,7 @@ public final class SourceDriver {
                 rejectionHandler,
                 new EventTimePreview(graph, source.index(), this::isFutureDated),
                 () -> countRecord(RecordOutcome.SKIPPED));
+        input.backfillRate = BackfillReader.prepareSource(graph, operation, assignment.catalog());
         AlignmentPlan plan = assignment.getAlignment(operation.name());
         Duration maxDrift = graph.getMaxWatermarkDrift();
         // A partition that waits at a boundary holds back the watermark until the others have reached theirs.
@@ -125,7 +127,7 @@ public final class SourceDriver {
         }
     }
 
-    public void openReaders(Runnable wakeUp) {
+    public void openReaders(EventLoop loop, Runnable wakeUp) {
         watermarkAlignment.onResume = wakeUp;
         for (SourceInput input : inputs) {
             List<PartitionOffset> offsets = input.partitions.values().stream()
@@ -134,7 +136,7 @@ public final class SourceDriver {
                             state.start.partition(), state.start.identity(), state.offset, state.start.generation()))
                     .toList();
             SourceReader<Object> reader = input.operation.source().openReader(offsets, wakeUp);
-            input.reader = reader;
+            input.reader = input.backfillRate == 0 ? reader : new BackfillReader(reader, input.backfillRate, loop, wakeUp);
             offsets.forEach(start -> Objects.requireNonNull(input.partitions.get(start.partition())).generation =
                     () -> reader.getGeneration(start.partition()));
         }

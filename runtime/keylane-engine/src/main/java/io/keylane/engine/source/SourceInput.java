@@ -29,6 +29,9 @@ final class SourceInput implements SourceOutput<Object> {
     /** Over all tasks. */
     int assignedPartitionCount;
 
+    /** In records per second; 0 unless the source belongs to a backfill. */
+    int backfillRate;
+
     volatile @Nullable SourceReader<Object> reader;
 
     Predicate<SourcePartition> pauseCondition = partition -> false;

@@ -77,7 +77,7 @@ final class SourcePolling {
     void openReaders(Runnable onRecords) {
         nextPollNanos = loop.getNanos();
         sources.addFlows(readableFlows);
-        sources.openReaders(() -> loop.execute(() -> handleWakeUp(onRecords)));
+        sources.openReaders(loop, () -> loop.execute(() -> handleWakeUp(onRecords)));
     }
 
     void grantCredit(int grantedFlowIndex, long byteCount) {

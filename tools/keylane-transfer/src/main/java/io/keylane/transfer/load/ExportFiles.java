@@ -1,5 +1,6 @@
 package io.keylane.transfer.load;
 
+import io.keylane.transfer.state.ExportedRollingStates;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.JobGraph;
@@ -97,8 +98,8 @@ public final class ExportFiles implements ImportSource {
         HeaderFile headerFile = findHeader(files);
         headerPath = headerFile.path();
         header = headerFile.header();
-        catalog = StateCatalog.EMPTY.withSchemas(
-                ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));
+        catalog = ExportedRollingStates.markMissedInput(header, StateCatalog.EMPTY.withSchemas(
+                ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph))), System.currentTimeMillis());
         formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
 
         var imported = new ImportedWatermarks(header, graph, options.maxWatermark());

@@ -1,5 +1,6 @@
 package io.keylane.transfer.state;
 
+import io.keylane.protocol.MissedInputTracker;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.core.JacksonException;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param base64Formats the format of each {@code OPERATOR/STATE} whose values are Base64, and so name no fields
  * @param jsonFormats see {@link ExportedJsonFormats}
  * @param keyFormats see {@link ExportedKeyFormats}
+ * @param rollingStates see {@link ExportedRollingStates}
+ * @param maxOutOfOrderness see {@link io.keylane.protocol.OperatorTiming}
  * @param formerPartitionCounts see {@link PinnedCheckpoint}
  * @param pendingOutputEpochs for each output stream, its last epoch that was not known to be published, or 0
  */
@@ -52,6 +55,8 @@ public record ExportHeader(
         @Nullable Map<String, String> base64Formats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> jsonFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> keyFormats,
+        @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, ExportedRollingStates.Entry> rollingStates,
+ @Nullable Long maxOutOfOrderness,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts,
         @Nullable String jobInstanceId,
         @Nullable List<@Nullable Long> pendingOutputEpochs) {
@@ -145,6 +150,7 @@ public record ExportHeader(
                                 StateFormat::getName, format -> format.schema().valueFormat())),
                 ExportedJsonFormats.listFormats(formats),
                 ExportedKeyFormats.listFormats(formats),
+ExportedRollingStates.listStates(pin.catalog()), MissedInputTracker.findMaxOutOfOrderness(pin.catalog()),
                 pin.formerPartitionCounts(),
                 pin.jobInstanceId(),
                 pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));
@@ -192,6 +198,9 @@ public record ExportHeader(
         toPositions();
         toFormerPartitionCounts();
         toPendingOutputEpochs();
+        if (rollingStates != null) {
+            rollingStates.forEach(ExportedRollingStates::checkEntry);
+        }
         if (keyGroupCount != null && (keyGroupCount < 1 || keyGroupCount > Limits.MAX_KEY_GROUP_COUNT)) {
             throw new IllegalArgumentException(
                     "key_group_count=%d must be between 1 and %d".formatted(keyGroupCount, Limits.MAX_KEY_GROUP_COUNT));

@@ -1,15 +1,12 @@
-package io.keylane.kafka;
+package io.keylane.api.connector;
 
-import io.keylane.api.connector.PartitionOffset;
-import io.keylane.api.connector.SourceOutput;
-import io.keylane.api.connector.SourceReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Ends each partition before its end offset, and discards the later records. */
-final class BoundedReader<T> extends ForwardingReader<T> {
+public final class BoundedReader<T> extends ForwardingReader<T> {
     private final SourceReader<T> reader;
     private final boolean endsTogether;
     private final Runnable wakeUp;
@@ -21,7 +18,7 @@ final class BoundedReader<T> extends ForwardingReader<T> {
     private int emittedCount;
 
     /** {@code endsTogether} keeps all partitions open until the last has ended, since a merge cannot resume with only some. */
-    BoundedReader(
+    public BoundedReader(
             SourceReader<T> reader,
             List<PartitionOffset> starts,
             Map<Integer, Long> endOffsets,
@@ -70,7 +67,7 @@ final class BoundedReader<T> extends ForwardingReader<T> {
 
         @Override
         public void emitRecord(int partition, long offset, T record) {
-            if (offset < remainingEnds.getOrDefault(partition, 0L)) {
+            if (isInRange(partition, offset)) {
                 output.emitRecord(partition, offset, record);
                 emittedCount++;
                 checkEnd(partition, offset + 1);
@@ -86,6 +83,36 @@ final class BoundedReader<T> extends ForwardingReader<T> {
                 output.advanceOffset(partition, Math.min(nextOffset, endOffset));
                 checkEnd(partition, nextOffset);
             }
+        }
+
+        @Override
+        public void skipRecord(int partition, long offset) {
+            if (isInRange(partition, offset)) {
+                output.skipRecord(partition, offset);
+            }
+            advanceOffset(partition, offset + 1);
+        }
+
+        @Override
+        public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
+            if (isInRange(partition, offset)) {
+                output.rejectRecord(partition, offset, input, failure);
+            }
+            advanceOffset(partition, offset + 1);
+        }
+
+        @Override
+        public boolean isSkipped(int partition, long offset) {
+            return output.isSkipped(partition, offset);
+        }
+
+        @Override
+        public boolean isPaused(int partition) {
+            return !endsTogether && !remainingEnds.containsKey(partition);
+        }
+
+        private boolean isInRange(int partition, long offset) {
+            return offset < remainingEnds.getOrDefault(partition, 0L);
         }
 
         @Override

@@ -1,13 +1,12 @@
-package io.keylane.kafka;
+package io.keylane.api.connector;
 
-import io.keylane.api.connector.SourceReader;
 import java.util.function.LongSupplier;
 
 /** Forwards all calls but the poll. */
-abstract class ForwardingReader<T> implements SourceReader<T> {
+public abstract class ForwardingReader<T> implements SourceReader<T> {
     private final SourceReader<?> reader;
 
-    ForwardingReader(SourceReader<?> reader) {
+    protected ForwardingReader(SourceReader<?> reader) {
         this.reader = reader;
     }
 

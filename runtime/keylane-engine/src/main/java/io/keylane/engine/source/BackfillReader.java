@@ -1,0 +1,79 @@
+package io.keylane.engine.source;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ForwardingReader;
+import io.keylane.api.connector.ReplaySource;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/** Limits the rate of one source of a backfill, so that live records keep their latency. Thread ownership: the task's loop. */
+final class BackfillReader extends ForwardingReader<Object> {
+    /** Unused time accumulates up to this limit. */
+    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final SourceReader<Object> reader;
+    private final EventLoop loop;
+    private final Runnable wakeUp;
+    private final long nanosPerRecord;
+
+    /** The time up to which the records so far have used the rate. */
+    private long usedNanos;
+
+    private boolean isWakeUpScheduled;
+
+    BackfillReader(SourceReader<Object> reader, int maxRate, EventLoop loop, Runnable wakeUp) {
+        super(reader);
+        this.reader = reader;
+        this.loop = loop;
+        this.wakeUp = wakeUp;
+        nanosPerRecord = Math.max(1, TimeUnit.SECONDS.toNanos(1) / maxRate);
+        usedNanos = loop.getNanos();
+    }
+
+    /** Passes its end offsets to a replay. Returns the records per second of {@code read}, or 0 if it belongs to no backfill. */
+    static int prepareSource(JobGraph graph, Operation.Read<?> read, StateCatalog catalog) {
+        if (read.source() instanceof ReplaySource<?> replay) {
+            catalog.listBackfills().stream()
+                    .filter(backfill -> backfill.sources().contains(read.name()))
+                    .forEach(backfill -> replay.setEndOffsets(backfill.endOffsets()));
+        }
+        for (GraphNode node : graph.getNodes()) {
+            for (ReplaySource.Options options : graph.listBackfills(node)) {
+                if (options.sourceNames().contains(read.name())) {
+                    return options.maxRate();
+                }
+            }
+        }
+        return 0;
+    }
+
+    @Override
+    public int pollRecords(SourceOutput<Object> output, int maxRecordCount) {
+        long nowNanos = loop.getNanos();
+        usedNanos = nowNanos - Math.min(nowNanos - usedNanos, Math.max(MAX_BURST_NANOS, nanosPerRecord));
+        long permitCount = (nowNanos - usedNanos) / nanosPerRecord;
+        if (permitCount > 0) {
+            int recordCount = reader.pollRecords(output, (int) Math.min(maxRecordCount, permitCount));
+            usedNanos += recordCount * nanosPerRecord;
+            return recordCount;
+        } else if (!isWakeUpScheduled) {
+            isWakeUpScheduled = true;
+            loop.schedule(Math.max(MAX_BURST_NANOS / 4, nanosPerRecord), () -> {
+                isWakeUpScheduled = false;
+                wakeUp.run();
+            });
+        }
+        return 0;
+    }
+
+    /** Its backlog is no lag of the job. */
+    @Override
+    public long getEndOffset(int partition) {
+        return -1;
+    }
+}
