@@ -9,4 +9,15 @@
 
 `BackfillIT` found two faults. The lag metric asked the Kafka reader about an ended file. A poll stopped at an exhausted partition although a paused one still had an open response.
 
-A feature cannot yet be backfilled beside a running job.
+## A new feature for a running job
+
+A trial on 0.3.0 added a history source to a live job: 47,825 values came from incomplete history, and timers were 28 s late.
+
+| Option | Verdict |
+|---|---|
+| A second job builds the state, both stop at equal offsets, and a Raft entry attaches it | Not built. It isolates failures and fits any operator. But state ids, watermarks and two jobs' shards would have to merge, and two moving jobs have to meet. |
+| A cutover time: live records after it, history before it | Not built. A late record that arrives after the history was exported is in neither. |
+| The live job reads the history, and its own topic up to the offsets at which the state was added | Chosen. A rolling state accepts records in any order, so live records need not wait, and offsets divide the input exactly. |
+
+The backfill's sources have no event time, so they hold back no timer. Their end is a fact of a checkpoint, and a new attempt passes it to tasks and gateways in the catalog.
+The price: only rolling state can be backfilled, and an invalid row of the history fails the live job.

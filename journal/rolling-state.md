@@ -37,6 +37,13 @@ the variance lost its division per point. These changes were not timed apart.
 
 ## A state that an upgrade adds
 
-It started empty, but `isComplete()` was true. The catalog now stores a `MissedInput` for each added state, and values are complete once the longest window starts at or after the highest missed event time.
-The job's watermark is no such bound, because partitions and records run ahead of it. The bound is the highest partition watermark plus the out-of-orderness plus 1 ms.
-The larger out-of-orderness of both versions counts, since 0.3.0 stored none. Exports do not carry the bound yet.
+It started empty, but `isComplete()` was true. The catalog now stores the highest event time that it has missed, and values are complete once the longest window starts at or after that.
+The job's watermark is no such bound, because partitions and records run ahead of it. The bound is the highest partition watermark plus the out-of-orderness plus 1 ms. The first draft had three holes:
+
+| Hole | Fix |
+|---|---|
+| An export and import lost the mark | The header lists each rolling state. One that an export does not list has missed all input. |
+| 0.3.0 stored no out-of-orderness, and an upgrade may lower it | The catalog keeps the highest of all versions. If it has none, the bound is the clock plus 10 minutes, the default limit for an event time. |
+| The mark followed the highest partition watermark down, also when an import dropped that source | It is never lowered, and the expiry limit counts as a watermark. After `lower-watermark`, a state can thus be incomplete for longer than necessary. |
+
+Recording the highest event time in each checkpoint would be exact, but would not help with 0.3.0. The bound misses future-dated records, and those above a watermark that was lowered just before the upgrade.

@@ -40,7 +40,8 @@ public final class Backfill<T> {
     @SuppressWarnings("unchecked") // The stream of a source has that source's records.
     public static <T> Backfill<T> builder(DataStream<T> liveRecords, List<Long> startOffsets) {
         if (!(liveRecords.getNode().operation() instanceof Operation.Read<?> read)) {
-            throw new IllegalArgumentException("liveRecords must be the stream that readFrom returns, before any other step");
+            throw new IllegalArgumentException(
+                    "liveRecords must be the stream that readFrom returns, before any other step");
         } else if (startOffsets.isEmpty() || startOffsets.stream().anyMatch(offset -> offset < 0)) {
             throw new IllegalArgumentException(
                     "startOffsets=%s must have one offset of at least 0 per partition".formatted(startOffsets));
@@ -89,7 +90,7 @@ public final class Backfill<T> {
 
     static boolean isBackfilled(DataStream<?> stream) {
         return stream.getNode().keyedDepth() == 0
- && !stream.getGraph().listBackfills(stream.getNode()).isEmpty();
+                && !stream.getGraph().listBackfills(stream.getNode()).isEmpty();
     }
 
     private static void checkBackfill(JobGraph graph, GraphNode replayNode, ReplaySource.Options options) {

@@ -2,8 +2,8 @@ package io.keylane.api;
 
 import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.broadcast.BroadcastState;
-import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.ReplaySource;
 import io.keylane.api.connector.Source;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphInterceptor;

@@ -1,6 +1,5 @@
 package io.keylane.api;
 
-import io.keylane.api.rolling.BackfilledFunction;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.Either;
 import io.keylane.api.function.InvalidRecordException;
@@ -9,6 +8,7 @@ import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.TwoInputFunction;
 import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.graph.Operation;
+import io.keylane.api.rolling.BackfilledFunction;
 import io.keylane.api.rolling.RollingFunction;
 import io.keylane.api.rolling.RollingState;
 import io.keylane.api.rolling.RollingValues;

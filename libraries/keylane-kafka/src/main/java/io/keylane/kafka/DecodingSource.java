@@ -1,7 +1,7 @@
 package io.keylane.kafka;
 
-import io.keylane.api.connector.ForwardingReader;
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ForwardingReader;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;

@@ -22,7 +22,8 @@ final class Proxies {
             "removeRange",
             "emitAsync",
             "setDeadLetterInput",
-            "getMaxMissedEventTime", "getExpiryWatermark");
+            "getMaxMissedEventTime",
+            "getExpiryWatermark");
 
     private Proxies() {}
 

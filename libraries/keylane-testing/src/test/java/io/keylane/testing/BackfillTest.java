@@ -75,10 +75,14 @@ class BackfillTest {
         List<Payment> payments = RandomInput.generatePayments(random, 1200, MAX_DELAY_MILLIS);
         List<Payment> history = new ArrayList<>(payments.subList(0, random.nextInt(600)));
         List<Long> startOffsets = IntStream.range(0, PARTITION_COUNT)
-                .mapToObj(partition -> (long) selectPartition(history, partition).size())
+                .mapToObj(
+                        partition -> (long) selectPartition(history, partition).size())
                 .toList();
         Collections.shuffle(history, random);
-        JobHarness harness = JobHarness.builder(createOldJob()).setSeed(seed).setPartitionCount(PARTITION_COUNT).start();
+        JobHarness harness = JobHarness.builder(createOldJob())
+                .setSeed(seed)
+                .setPartitionCount(PARTITION_COUNT)
+                .start();
         addPayments(harness, payments.subList(0, 600), random);
 
         harness.upgradeJob(createNewJob(startOffsets, 50 + random.nextInt(500), sharesOperator));
@@ -94,9 +98,17 @@ class BackfillTest {
 
         List<Row> rows = harness.getOutput(0, Row.class);
         assertThat(rows.stream().filter(row -> row.state().equals("old")))
-                .containsExactlyInAnyOrderElementsOf(payments.stream().map(payment -> computeRow("old", payments, payment)).toList());
-        List<Row> newRows = rows.stream().filter(row -> row.state().equals("new")).toList();
-        assertThat(newRows).extracting(Row::id).doesNotHaveDuplicates().containsAll(IntStream.range(sharesOperator ? 600 : 1000, 1200).boxed().toList());
+                .containsExactlyInAnyOrderElementsOf(payments.stream()
+                        .map(payment -> computeRow("old", payments, payment))
+                        .toList());
+        List<Row> newRows =
+                rows.stream().filter(row -> row.state().equals("new")).toList();
+        assertThat(newRows)
+                .extracting(Row::id)
+                .doesNotHaveDuplicates()
+                .containsAll(IntStream.range(sharesOperator ? 600 : 1000, 1200)
+                        .boxed()
+                        .toList());
         assertThat(newRows).allSatisfy(row -> {
             if (row.isComplete() || row.id() >= 1000 || !sharesOperator) {
                 assertThat(row.id()).isGreaterThanOrEqualTo(700);
@@ -109,11 +121,19 @@ class BackfillTest {
     void firesTimersWhileHistoryIsUnread() {
         JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
                     DataStream<Payment> payments = readPayments(graph);
-KeyedStream<String, Payment> live = keyPayments(addEventTime(payments));
-live.aggregateRolling("added", NEW_STATE, keyPayments(readBackfill(payments, List.of(0L), 10)), (payment, values) -> payment);
-                    live.window(Windows.createTumbling(Duration.ofSeconds(1)), Payment::timeMillis).countRecords("window").map(WindowResult::value).writeTo(Placeholders.createSink());
+                    KeyedStream<String, Payment> live = keyPayments(addEventTime(payments));
+                    live.aggregateRolling(
+                            "added",
+                            NEW_STATE,
+                            keyPayments(readBackfill(payments, List.of(0L), 10)),
+                            (payment, values) -> payment);
+                    live.window(Windows.createTumbling(Duration.ofSeconds(1)), Payment::timeMillis)
+                            .countRecords("window")
+                            .map(WindowResult::value)
+                            .writeTo(Placeholders.createSink());
                 }))
-                .setPartitionCount(1).start();
+                .setPartitionCount(1)
+                .start();
 
         harness.addRecords("payments", new Payment(0, "card", 0, 1), new Payment(1, "card", 5000, 1));
 
@@ -132,7 +152,9 @@ live.aggregateRolling("added", NEW_STATE, keyPayments(readBackfill(payments, Lis
 
     @Test
     void refusesBackfillOfExistingState() {
-        JobHarness harness = JobHarness.builder(createFinalJob()).setPartitionCount(PARTITION_COUNT).start();
+        JobHarness harness = JobHarness.builder(createFinalJob())
+                .setPartitionCount(PARTITION_COUNT)
+                .start();
 
         assertThatThrownBy(() -> {
                     harness.upgradeJob(createNewJob(List.of(0L, 0L), 10, false));
@@ -143,7 +165,9 @@ live.aggregateRolling("added", NEW_STATE, keyPayments(readBackfill(payments, Lis
 
     @Test
     void refusesSourcesOfEarlierBackfill() {
-        JobHarness harness = JobHarness.builder(createNewJob(List.of(0L, 0L), 10, false)).setPartitionCount(PARTITION_COUNT).start();
+        JobHarness harness = JobHarness.builder(createNewJob(List.of(0L, 0L), 10, false))
+                .setPartitionCount(PARTITION_COUNT)
+                .start();
         harness.endSource("new-history");
 
         assertThatThrownBy(() -> {
@@ -158,22 +182,36 @@ live.aggregateRolling("added", NEW_STATE, keyPayments(readBackfill(payments, Lis
 
     @Test
     void refusesGraphThatCannotCompleteState() {
-        assertGraphRefused(missed -> missed.withEventTime(Payment::timeMillis, Duration.ZERO), "must not pass withEventTime");
-        assertGraphRefused(missed -> keyPayments(missed).aggregateRolling("between", OLD_STATE, (payment, values) -> payment), "follows no keyed operator");
-        assertGraphRefused(missed -> keyPayments(missed).orderByEventTime(Payment::timeMillis).aggregateRolling("between", OLD_STATE, (payment, values) -> payment), "cannot order the records of a Backfill");
+        assertGraphRefused(
+                missed -> missed.withEventTime(Payment::timeMillis, Duration.ZERO), "must not pass withEventTime");
+        assertGraphRefused(
+                missed -> keyPayments(missed).aggregateRolling("between", OLD_STATE, (payment, values) -> payment),
+                "follows no keyed operator");
+        assertGraphRefused(
+                missed -> keyPayments(missed)
+                        .orderByEventTime(Payment::timeMillis)
+                        .aggregateRolling("between", OLD_STATE, (payment, values) -> payment),
+                "cannot order the records of a Backfill");
     }
 
     private static void assertGraphRefused(UnaryOperator<DataStream<Payment>> step, String expectedMessage) {
         var job = new GraphJob(graph -> {
             DataStream<Payment> payments = readPayments(graph);
-            keyPayments(addEventTime(payments)).aggregateRolling("added", NEW_STATE, keyPayments(step.apply(readBackfill(payments, List.of(0L), 10))), (payment, values) -> payment);
+            keyPayments(addEventTime(payments))
+                    .aggregateRolling(
+                            "added",
+                            NEW_STATE,
+                            keyPayments(step.apply(readBackfill(payments, List.of(0L), 10))),
+                            (payment, values) -> payment);
         });
 
         assertThatThrownBy(() -> JobGraph.buildGraph(job, List.of())).hasMessageContaining(expectedMessage);
     }
 
     private static void assertUpgradeFails(List<Long> startOffsets, String expectedMessage) {
-        JobHarness harness = JobHarness.builder(createOldJob()).setPartitionCount(PARTITION_COUNT).start();
+        JobHarness harness = JobHarness.builder(createOldJob())
+                .setPartitionCount(PARTITION_COUNT)
+                .start();
         harness.addPartitionRecords("payments", 1, List.of(new Payment(0, "card", 0, 1)));
 
         assertThatThrownBy(() -> {
@@ -190,20 +228,29 @@ live.aggregateRolling("added", NEW_STATE, keyPayments(readBackfill(payments, Lis
                         && other.timeMillis() > payment.timeMillis() - WINDOW.toMillis())
                 .mapToLong(Payment::amount)
                 .toArray();
-        return new Row(state, payment.id(), true, amounts.length, LongStream.of(amounts).sum());
+        return new Row(
+                state,
+                payment.id(),
+                true,
+                amounts.length,
+                LongStream.of(amounts).sum());
     }
 
     private static void addPayments(JobHarness harness, List<Payment> payments, Random random) {
         RandomInput.addWithFailures(harness, payments, random, part -> IntStream.range(0, PARTITION_COUNT)
-                .forEach(partition -> harness.addPartitionRecords("payments", partition, selectPartition(part, partition))));
+                .forEach(partition ->
+                        harness.addPartitionRecords("payments", partition, selectPartition(part, partition))));
     }
 
     private static List<Payment> selectPartition(List<Payment> payments, int partition) {
-        return payments.stream().filter(payment -> Math.floorMod(payment.card().hashCode(), PARTITION_COUNT) == partition).toList();
+        return payments.stream()
+                .filter(payment -> Math.floorMod(payment.card().hashCode(), PARTITION_COUNT) == partition)
+                .toList();
     }
 
     private static GraphJob createOldJob() {
-        return new GraphJob(graph -> aggregateTimed(addEventTime(readPayments(graph)), "card", OLD_STATE).writeTo(Placeholders.createSink()));
+        return new GraphJob(graph -> aggregateTimed(addEventTime(readPayments(graph)), "card", OLD_STATE)
+                .writeTo(Placeholders.createSink()));
     }
 
     private static GraphJob createNewJob(List<Long> startOffsets, int maxRate, boolean sharesOperator) {
@@ -213,7 +260,10 @@ live.aggregateRolling("added", NEW_STATE, keyPayments(readBackfill(payments, Lis
             DataStream<Payment> timed = addEventTime(payments);
             DataStream<Row> rows = sharesOperator
                     ? keyPayments(timed).connect(missed).process("card", new BothStates())
-                    : keyPayments(timed).aggregateRolling("added", NEW_STATE, missed, (payment, values) -> createRow("new", payment, values)).union(aggregateTimed(timed, "card", OLD_STATE));
+                    : keyPayments(timed)
+                            .aggregateRolling(
+                                    "added", NEW_STATE, missed, (payment, values) -> createRow("new", payment, values))
+                            .union(aggregateTimed(timed, "card", OLD_STATE));
             rows.writeTo(Placeholders.createSink());
         });
     }
@@ -222,16 +272,23 @@ live.aggregateRolling("added", NEW_STATE, keyPayments(readBackfill(payments, Lis
     private static GraphJob createFinalJob() {
         return new GraphJob(graph -> {
             DataStream<Payment> timed = addEventTime(readPayments(graph));
-            aggregateTimed(timed, "card", OLD_STATE).union(aggregateTimed(timed, "added", NEW_STATE)).writeTo(Placeholders.createSink());
+            aggregateTimed(timed, "card", OLD_STATE)
+                    .union(aggregateTimed(timed, "added", NEW_STATE))
+                    .writeTo(Placeholders.createSink());
         });
     }
 
     private static DataStream<Row> aggregateTimed(DataStream<Payment> timed, String name, RollingState<Payment> state) {
-        return keyPayments(timed).aggregateRolling(name, state, (payment, values) -> createRow(state.getName(), payment, values));
+        return keyPayments(timed)
+                .aggregateRolling(name, state, (payment, values) -> createRow(state.getName(), payment, values));
     }
 
-    private static DataStream<Payment> readBackfill(DataStream<Payment> payments, List<Long> startOffsets, int maxRate) {
-        return Backfill.builder(payments, startOffsets).setHistory(Placeholders.createSource(Payment.class)).setMaxRate(maxRate).readRecords(NEW_STATE);
+    private static DataStream<Payment> readBackfill(
+            DataStream<Payment> payments, List<Long> startOffsets, int maxRate) {
+        return Backfill.builder(payments, startOffsets)
+                .setHistory(Placeholders.createSource(Payment.class))
+                .setMaxRate(maxRate)
+                .readRecords(NEW_STATE);
     }
 
     private static DataStream<Payment> readPayments(JobGraph graph) {
@@ -252,6 +309,9 @@ live.aggregateRolling("added", NEW_STATE, keyPayments(readBackfill(payments, Lis
     }
 
     private static RollingState<Payment> declareState(String name) {
-        return RollingState.builder(name, Payment::timeMillis).setWindows(Duration.ofMillis(500), WINDOW).addStatistics("amount", Payment::amount).build();
+        return RollingState.builder(name, Payment::timeMillis)
+                .setWindows(Duration.ofMillis(500), WINDOW)
+                .addStatistics("amount", Payment::amount)
+                .build();
     }
 }

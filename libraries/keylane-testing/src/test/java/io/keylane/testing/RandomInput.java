@@ -1,6 +1,5 @@
 package io.keylane.testing;
 
-import java.util.function.Consumer;
 import io.keylane.api.JobGraph;
 import io.keylane.api.KeyedStream;
 import io.keylane.api.serialization.Serializer;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Seeded input of a few keys, whose rate and disorder change, and seeded failures between its parts. */
@@ -53,7 +53,8 @@ final class RandomInput {
         addWithFailures(harness, payments, random, part -> harness.addRecords(sourceName, part));
     }
 
-    static void addWithFailures(JobHarness harness, List<Payment> payments, Random random, Consumer<List<Payment>> appender) {
+    static void addWithFailures(
+            JobHarness harness, List<Payment> payments, Random random, Consumer<List<Payment>> appender) {
         for (int start = 0; start < payments.size(); ) {
             int end = Math.min(payments.size(), start + 1 + random.nextInt(1 + payments.size() / 3));
             appender.accept(payments.subList(start, end));

@@ -97,16 +97,27 @@ class RollingStateTest {
     @MethodSource("io.keylane.testing.RandomInput#generateSeeds")
     void marksValuesIncompleteUntilAddedStateHasFilled(long seed) {
         Random random = new Random(seed);
-        List<Payment> payments = IntStream.range(0, 600).mapToObj(id -> new Payment(id, "card-" + random.nextInt(2), 10L * id, id)).toList();
+        List<Payment> payments = IntStream.range(0, 600)
+                .mapToObj(id -> new Payment(id, "card-" + random.nextInt(2), 10L * id, id))
+                .toList();
         int maxOutOfOrdernessMillis = random.nextInt(400);
         RollingState<Payment> earlierState = declareState(1000);
-        JobHarness harness = JobHarness.builder(new GraphJob(graph -> RandomInput.readPayments(graph, "payments", maxOutOfOrdernessMillis)
-                .aggregateRolling("earlier", earlierState, (payment, values) -> new Row(payment.id(), values.isComplete(), List.of()))
-                .writeTo(Placeholders.createSink()))).setSeed(seed).start();
+        JobHarness harness = JobHarness.builder(
+                        new GraphJob(graph -> RandomInput.readPayments(graph, "payments", maxOutOfOrdernessMillis)
+                                .aggregateRolling(
+                                        "earlier",
+                                        earlierState,
+                                        (payment, values) -> new Row(payment.id(), values.isComplete(), List.of()))
+                                .writeTo(Placeholders.createSink())))
+                .setSeed(seed)
+                .start();
         RandomInput.addWithFailures(harness, "payments", payments.subList(0, 200), random);
 
         // A version with a lower out-of-orderness runs in between.
-        harness.upgradeJob(new GraphJob(graph -> RandomInput.readPayments(graph, "payments", 0).aggregateRolling("earlier", earlierState, (payment, values) -> payment).filter(payment -> false).writeTo(Placeholders.createSink())));
+        harness.upgradeJob(new GraphJob(graph -> RandomInput.readPayments(graph, "payments", 0)
+                .aggregateRolling("earlier", earlierState, (payment, values) -> payment)
+                .filter(payment -> false)
+                .writeTo(Placeholders.createSink())));
         harness.upgradeJob(new GraphJob(graph -> {
             createJob(300, 2000).defineGraph(graph, List.of());
             graph.confirmRemoval("earlier");
@@ -114,7 +125,8 @@ class RollingStateTest {
         RandomInput.addWithFailures(harness, "payments", payments.subList(200, 600), random);
 
         // The last record that the added state lacks has timeMillis=1990.
-        assertThat(verifyRows(harness, payments)).allMatch(row -> row.isComplete() == (row.id() < 200 || 10 * row.id() >= 1990 + 2000));
+        assertThat(verifyRows(harness, payments))
+                .allMatch(row -> row.isComplete() == (row.id() < 200 || 10 * row.id() >= 1990 + 2000));
     }
 
     @Test

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param formerOutOfOrdernessMillis the highest of all earlier versions; null if they have not recorded it
  * @param nowMillis the wall-clock time
  */
-public record MissedInputTracker(JobWatermarks watermarks, @Nullable Long formerOutOfOrdernessMillis, long nowMillis) {
+public record MissedInputTracker(
+        JobWatermarks watermarks, @Nullable Long formerOutOfOrdernessMillis, long nowMillis) {
     /** Returns the highest out-of-orderness with which the job has run, or null if {@code catalog} has none. */
     public static @Nullable Long findMaxOutOfOrderness(StateCatalog catalog) {
         return catalog.schemas().stream()
@@ -65,7 +66,9 @@ public record MissedInputTracker(JobWatermarks watermarks, @Nullable Long former
                         Stream.of(watermarks.eventTime().expiryLimit()),
                         positions.stream()
                                 .flatMap(position -> Stream.ofNullable(
-                                        position.hasEnded() ? position.finalWatermark() : Long.valueOf(position.watermark()))))
+                                        position.hasEnded()
+                                                ? position.finalWatermark()
+                                                : Long.valueOf(position.watermark()))))
                 .filter(watermark -> watermark < Timer.END_OF_INPUT_MILLIS)
                 .reduce(Long.MIN_VALUE, Math::max);
     }

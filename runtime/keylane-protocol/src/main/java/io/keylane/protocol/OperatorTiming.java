@@ -1,6 +1,5 @@
 package io.keylane.protocol;
 
-import org.jspecify.annotations.Nullable;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
@@ -10,6 +9,7 @@ import io.keylane.api.graph.Operation;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the event time of a keyed operator depends on the operators before it.
@@ -21,7 +21,11 @@ import java.util.TreeMap;
  * @param maxOutOfOrdernessMillis the highest of the job's sources, in a catalog also of earlier versions; null without event time,
  *     and if release 0.3.0 stored the timing
  */
-public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors, @Nullable Long maxOutOfOrdernessMillis) {
+public record OperatorTiming(
+        long inputDelayMillis,
+        boolean dependsOnTime,
+        Map<String, Long> predecessors,
+        @Nullable Long maxOutOfOrdernessMillis) {
     public OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<String, Long> predecessors) {
         this(inputDelayMillis, dependsOnTime, predecessors, null);
     }
@@ -38,7 +42,11 @@ public record OperatorTiming(long inputDelayMillis, boolean dependsOnTime, Map<S
         return new OperatorTiming(
                 inputDelayMillis,
                 function.getOutputDelayMillis() > 0 || handlesTimers(function),
-                findPredecessors(graph, operator), graph.getOperations(Operation.EventTime.class).stream().map(eventTime -> eventTime.maxOutOfOrdernessMillis()).max(Long::compare).orElse(null));
+                findPredecessors(graph, operator),
+                graph.getOperations(Operation.EventTime.class).stream()
+                        .map(eventTime -> eventTime.maxOutOfOrdernessMillis())
+                        .max(Long::compare)
+                        .orElse(null));
     }
 
     private static boolean handlesTimers(KeyedFunction<?, ?, ?> function) {

@@ -1,7 +1,5 @@
 package io.keylane.protocol;
 
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.KeyFormats;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,7 +171,9 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                         declared.withKeyFormats(
                                         mergeKeyFormats(stored, declared, StateSchema::keyFormat),
                                         mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat))
-                                .continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator())).withMissedInput(stored.missedInput() == null ? declared.missedInput() : stored.missedInput()));
+                                .continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator()))
+                                .withMissedInput(
+                                        stored.missedInput() == null ? declared.missedInput() : stored.missedInput()));
                 newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
             }
         }

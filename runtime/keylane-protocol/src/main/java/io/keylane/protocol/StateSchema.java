@@ -34,7 +34,8 @@ public record StateSchema(
         long ttlMillis,
         boolean isRemoved,
         @Nullable OperatorTiming timing,
-        @Nullable TtlHistory ttlChanges, @Nullable MissedInput missedInput) {
+        @Nullable TtlHistory ttlChanges,
+        @Nullable MissedInput missedInput) {
     /** Creates a schema without {@code ttlChanges} and {@code missedInput}. */
     public StateSchema(
             String operator,
@@ -101,14 +102,15 @@ public record StateSchema(
                         ? collection.getKeySerializer().getKeyFormat()
                         : "";
                 schemas.add(new StateSchema(
-                        process.name(),
-                        state.getName(),
-                        selectKind(state),
-                        keyFormat,
-                        mapKeyFormat,
-                        state.getValueSerializer().getValueFormat(),
-                        state.getTtlMillis(),
-                        false).withMissedInput(MissedInput.describeState(graph, node, state)));
+                                process.name(),
+                                state.getName(),
+                                selectKind(state),
+                                keyFormat,
+                                mapKeyFormat,
+                                state.getValueSerializer().getValueFormat(),
+                                state.getTtlMillis(),
+                                false)
+                        .withMissedInput(MissedInput.describeState(graph, node, state)));
             }
         }
         graph.getConfirmedRemovals().forEach(name -> schemas.add(confirmRemoval(name)));
@@ -131,12 +133,23 @@ public record StateSchema(
                 ttlMillis,
                 isRemoved,
                 timing,
-                ttlChanges, missedInput);
+                ttlChanges,
+                missedInput);
     }
 
     StateSchema markRemoved() {
         return new StateSchema(
-                operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true, timing, ttlChanges, missedInput);
+                operator,
+                state,
+                kind,
+                keyFormat,
+                mapKeyFormat,
+                valueFormat,
+                ttlMillis,
+                true,
+                timing,
+                ttlChanges,
+                missedInput);
     }
 
     public TtlHistory resolveTtlHistory() {
@@ -166,15 +179,38 @@ public record StateSchema(
                 ttlMillis,
                 isRemoved,
                 timing,
-                history == null ? null : history.lowerWatermarks(watermark), missedInput);
+                history == null ? null : history.lowerWatermarks(watermark),
+                missedInput);
     }
 
     StateSchema withTiming(OperatorTiming newTiming) {
-        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, newTiming, ttlChanges, missedInput);
+        return new StateSchema(
+                operator,
+                state,
+                kind,
+                keyFormat,
+                mapKeyFormat,
+                valueFormat,
+                ttlMillis,
+                isRemoved,
+                newTiming,
+                ttlChanges,
+                missedInput);
     }
 
     public StateSchema withMissedInput(@Nullable MissedInput newMissedInput) {
-        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, isRemoved, timing, ttlChanges, newMissedInput);
+        return new StateSchema(
+                operator,
+                state,
+                kind,
+                keyFormat,
+                mapKeyFormat,
+                valueFormat,
+                ttlMillis,
+                isRemoved,
+                timing,
+                ttlChanges,
+                newMissedInput);
     }
 
     /** Returns what {@code KeyContext.getMaxMissedEventTime} does. */

@@ -180,7 +180,7 @@ class OperatorConnectionsTest {
         addWindow(first.union(addWindow(first, "second", 30)), "third", 7);
 
         assertThat(new StateCatalog(StateSchema.describeGraph(graph)).findTiming("third"))
-                .isEqualTo(new OperatorTiming(530, true, Map.of("first", 530L, "second", 30L)));
+                .isEqualTo(new OperatorTiming(530, true, Map.of("first", 530L, "second", 30L), 0L));
     }
 
     /** The stored version has only the window "second", and removed {@code operator} at the watermark 1000. */

@@ -74,7 +74,15 @@ record RollingLookups(LookupClient client, StateFormats formats, Executor execut
                             .getStateId(format.schema().operator(), rolling.getNodeStateName());
                     return runQuery(
                             new RollingQuery(
-                                    rolling, state.findValue(index), state.getExpiryWatermark(stateIds[index]), state.view().getLayout().catalog().schemas().get(stateIds[index]).computeMaxMissedEventTime()),
+                                    rolling,
+                                    state.findValue(index),
+                                    state.getExpiryWatermark(stateIds[index]),
+                                    state.view()
+                                            .getLayout()
+                                            .catalog()
+                                            .schemas()
+                                            .get(stateIds[index])
+                                            .computeMaxMissedEventTime()),
                             index,
                             nodeStateId);
                 }

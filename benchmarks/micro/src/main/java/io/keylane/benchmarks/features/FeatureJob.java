@@ -11,6 +11,7 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.rolling.LongStatistics;
 import io.keylane.api.rolling.RollingAccess;
 import io.keylane.api.rolling.RollingState;
+import io.keylane.api.rolling.RollingValues;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.MapState;
@@ -36,7 +37,7 @@ public final class FeatureJob implements Job {
     static final Duration SESSION_GAP = Duration.ofMinutes(30);
     static final int FEATURE_COUNT = 10;
 
-    private static final RollingState<Payment> FEATURES = RollingState.builder("features", Payment::time)
+    static final RollingState<Payment> FEATURES = RollingState.builder("features", Payment::time)
             .setWindows(WINDOWS.toArray(Duration[]::new))
             .addStatistics("amount", Payment::amount)
             .addStatistics("foreign", Payment::amount, Payment::foreign)
@@ -117,25 +118,28 @@ public final class FeatureJob implements Job {
 
     private static Callback<Result> updateFeatures(Payment payment, StateReader reader) {
         RollingAccess<Payment> features = FEATURES.read(reader);
-        return context -> features.addRecord(payment, context, (values, next) -> {
-            double[] vector = new double[WINDOWS.size() * FEATURE_COUNT];
-            int index = 0;
-            for (Duration window : WINDOWS) {
-                LongStatistics amount = values.getStatistics("amount", window);
-                LongStatistics foreign = values.getStatistics("foreign", window);
-                vector[index++] = (double) amount.count();
-                vector[index++] = (double) amount.sum();
-                vector[index++] = (double) amount.min();
-                vector[index++] = (double) amount.max();
-                vector[index++] = amount.mean();
-                vector[index++] = amount.variance();
-                vector[index++] = (double) foreign.count();
-                vector[index++] = (double) foreign.sum();
-                vector[index++] = (double) values.getCount("declines", window);
-                vector[index++] = (double) values.getCount("merchants", window);
-            }
-            emitSample(payment, next, vector);
-        });
+        return context ->
+                features.addRecord(payment, context, (values, next) -> emitSample(payment, next, createVector(values)));
+    }
+
+    static double[] createVector(RollingValues values) {
+        double[] vector = new double[WINDOWS.size() * FEATURE_COUNT];
+        int index = 0;
+        for (Duration window : WINDOWS) {
+            LongStatistics amount = values.getStatistics("amount", window);
+            LongStatistics foreign = values.getStatistics("foreign", window);
+            vector[index++] = (double) amount.count();
+            vector[index++] = (double) amount.sum();
+            vector[index++] = (double) amount.min();
+            vector[index++] = (double) amount.max();
+            vector[index++] = amount.mean();
+            vector[index++] = amount.variance();
+            vector[index++] = (double) foreign.count();
+            vector[index++] = (double) foreign.sum();
+            vector[index++] = (double) values.getCount("declines", window);
+            vector[index++] = (double) values.getCount("merchants", window);
+        }
+        return vector;
     }
 
     /** Finds the amount of the oldest earlier payment in each window. */

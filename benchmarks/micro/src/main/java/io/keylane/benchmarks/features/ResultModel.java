@@ -47,11 +47,23 @@ final class ResultModel {
             throw new IllegalStateException("resultCount=%d, expected %d".formatted(actual.size(), expected.size()));
         }
         for (int index = 0; index < expected.size(); index++) {
-            if (!matchesResult(actual.get(index), expected.get(index))) {
-                throw new IllegalStateException("%s, expected %s".formatted(actual.get(index), expected.get(index)));
-            }
+            verifyResult(actual.get(index), expected.get(index));
         }
         return expected.size();
+    }
+
+    /** {@code history} has the card's payments up to that of {@code actual}. */
+    static void verifyFeatures(Result actual, List<Payment> history) {
+        double[] values = selectWindows(history)
+                .flatMapToDouble(ResultModel::computeFeatures)
+                .toArray();
+        verifyResult(actual, Result.create(actual.card(), actual.id(), values));
+    }
+
+    private static void verifyResult(Result actual, Result expected) {
+        if (!matchesResult(actual, expected)) {
+            throw new IllegalStateException("%s, expected %s".formatted(actual, expected));
+        }
     }
 
     /** A distinct count above 64 may be off by five standard errors, and a lower one by one hash collision. */

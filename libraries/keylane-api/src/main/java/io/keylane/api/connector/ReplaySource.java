@@ -19,7 +19,11 @@ public final class ReplaySource<T> implements Source<T> {
      * @param maxRate the records per second that each task reads from each of them
      */
     public record Options(
-            RollingState<?> state, String liveSourceName, List<String> sourceNames, List<Long> startOffsets, int maxRate) {}
+            RollingState<?> state,
+            String liveSourceName,
+            List<String> sourceNames,
+            List<Long> startOffsets,
+            int maxRate) {}
 
     private final Source<T> live;
     private final boolean isHybrid;

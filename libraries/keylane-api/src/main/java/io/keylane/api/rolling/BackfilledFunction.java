@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /** Like {@link RollingFunction}, but also stores the records of a backfill, and emits nothing until that has finished. */
-public record BackfilledFunction<K, T, O>(RollingState<T> state, BiFunction<? super T, RollingValues, ? extends O> mapper)
+public record BackfilledFunction<K, T, O>(
+        RollingState<T> state, BiFunction<? super T, RollingValues, ? extends O> mapper)
         implements TwoInputFunction<K, T, T, O> {
     @Override
     public List<State<?>> getStates() {

@@ -135,7 +135,11 @@ final class KeyHistory {
                     index > 0 && getFirstTime(windows.get(index)) == getFirstTime(windows.get(index - 1));
             results[index] = hasSameRecords ? results[index - 1] : features.computeResults(windows.get(index));
         }
-        return new RollingValues(state, endTime, state.computeEarliestStart(endTime) >= Math.max(expiredTime, maxMissedEventTime), results);
+        return new RollingValues(
+                state,
+                endTime,
+                state.computeEarliestStart(endTime) >= Math.max(expiredTime, maxMissedEventTime),
+                results);
     }
 
     private boolean collectTreeSpans(WindowCursor cursor, long startTime, long endTime, List<Span> result) {

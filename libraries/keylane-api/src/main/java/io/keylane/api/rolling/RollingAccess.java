@@ -90,7 +90,8 @@ public final class RollingAccess<T> {
             loadNodes(context, next -> computeValues(pendingPoint, timeMillis, next, callback));
         } else {
             writeChanges(context);
-            callback.run(current.computeValues(timeMillis, windows, context.getMaxMissedEventTime(state.head)), context);
+            callback.run(
+                    current.computeValues(timeMillis, windows, context.getMaxMissedEventTime(state.head)), context);
         }
     }
 
@@ -102,7 +103,10 @@ public final class RollingAccess<T> {
         } else {
             callback.run(
                     new KeyHistory(state, null, Long.MIN_VALUE)
-                            .computeValues(timeMillis, Collections.nCopies(state.windowMillis.length, List.of()), Long.MIN_VALUE),
+                            .computeValues(
+                                    timeMillis,
+                                    Collections.nCopies(state.windowMillis.length, List.of()),
+                                    Long.MIN_VALUE),
                     context);
         }
     }

@@ -12,7 +12,8 @@ public final class RollingQuery {
     private final long timeMillis;
 
     /** The windows end just after the watermark, or at the key's latest record if that is later. */
-    public RollingQuery(RollingState<?> state, byte @Nullable [] headBytes, long expiryWatermark, long maxMissedEventTime) {
+    public RollingQuery(
+            RollingState<?> state, byte @Nullable [] headBytes, long expiryWatermark, long maxMissedEventTime) {
         this.state = state;
         this.expiryWatermark = expiryWatermark;
         this.maxMissedEventTime = maxMissedEventTime;

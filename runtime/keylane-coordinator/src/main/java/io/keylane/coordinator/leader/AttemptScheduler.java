@@ -1,7 +1,5 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.protocol.StateSchema;
-import io.keylane.coordinator.planning.CatalogPlanner;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.coordinator.leader.checkpoint.CheckpointTracker;
 import io.keylane.coordinator.leader.context.LeaderContext;
@@ -10,6 +8,7 @@ import io.keylane.coordinator.leader.membership.WorkerExclusions;
 import io.keylane.coordinator.leader.membership.WorkerRegistry;
 import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.planning.AttemptPlanner;
+import io.keylane.coordinator.planning.CatalogPlanner;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.CreateJob;
@@ -20,6 +19,7 @@ import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.StoredIncident;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import java.time.Duration;
@@ -273,7 +273,9 @@ final class AttemptScheduler {
     private @Nullable String findChangeCause(JobRecord job, CheckpointTracker tracker) {
         if (!hasPhaseTimedOut() && LaneScheduler.isMoving(job, tracker)) {
             return null;
-        } else if (job.hasAttemptCompletedCheckpoint() && !job.isReplaying() && CatalogPlanner.hasExhaustedBackfill(job)) {
+        } else if (job.hasAttemptCompletedCheckpoint()
+                && !job.isReplaying()
+                && CatalogPlanner.hasExhaustedBackfill(job)) {
             return "a backfill has read all its input";
         }
         String rebalanceCause = lanes.findRebalanceCause(job);

@@ -25,7 +25,9 @@ public final class CatalogPlanner {
         StateCatalog catalog = stored.withSchemas(declared, job.recoveryPoint()::computeMaxExpiryWatermark);
         if (!job.getCompleted().equals(CheckpointId.INITIAL) || job.isImported()) {
             catalog = new MissedInputTracker(
-                            job.recoveryPoint().getWatermarks(), MissedInputTracker.findMaxOutOfOrderness(stored), nowMillis)
+                            job.recoveryPoint().getWatermarks(),
+                            MissedInputTracker.findMaxOutOfOrderness(stored),
+                            nowMillis)
                     .markAddedStates(catalog, schema -> !stored.declaresState(schema));
         }
         return catalog.mapSchemas(schema -> {
@@ -80,6 +82,8 @@ public final class CatalogPlanner {
         List<SourcePosition> positions = job.recoveryPoint().positions().stream()
                 .filter(position -> backfill.sources().contains(position.source()))
                 .toList();
-        return !backfill.isFinished() && !positions.isEmpty() && positions.stream().allMatch(SourcePosition::hasEnded);
+        return !backfill.isFinished()
+                && !positions.isEmpty()
+                && positions.stream().allMatch(SourcePosition::hasEnded);
     }
 }

@@ -23,7 +23,8 @@ public final class KeyedOperator {
             int id,
             Serializer<V> valueSerializer,
             @Nullable Serializer<?> mapKeySerializer,
-            TtlHistory ttl, long maxMissedEventTime) {
+            TtlHistory ttl,
+            long maxMissedEventTime) {
         @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
         Serializer<Object> getMapKeySerializer() {
             return (Serializer<Object>) Objects.requireNonNull(mapKeySerializer);
@@ -111,6 +112,7 @@ public final class KeyedOperator {
                 stateId,
                 catalog.bindSerializer(stateId, state.getValueSerializer()),
                 state instanceof MapState<?, ?> map ? catalog.bindMapKeySerializer(stateId, map) : null,
-                catalog.schemas().get(stateId).resolveTtlHistory(), catalog.schemas().get(stateId).computeMaxMissedEventTime());
+                catalog.schemas().get(stateId).resolveTtlHistory(),
+                catalog.schemas().get(stateId).computeMaxMissedEventTime());
     }
 }

@@ -1,6 +1,5 @@
 package io.keylane.engine.source;
 
-import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceReader;
@@ -19,6 +18,7 @@ import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import io.keylane.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -136,7 +136,8 @@ public final class SourceDriver {
                             state.start.partition(), state.start.identity(), state.offset, state.start.generation()))
                     .toList();
             SourceReader<Object> reader = input.operation.source().openReader(offsets, wakeUp);
-            input.reader = input.backfillRate == 0 ? reader : new BackfillReader(reader, input.backfillRate, loop, wakeUp);
+            input.reader =
+                    input.backfillRate == 0 ? reader : new BackfillReader(reader, input.backfillRate, loop, wakeUp);
             offsets.forEach(start -> Objects.requireNonNull(input.partitions.get(start.partition())).generation =
                     () -> reader.getGeneration(start.partition()));
         }

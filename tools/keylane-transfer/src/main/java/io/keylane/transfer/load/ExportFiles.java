@@ -1,6 +1,5 @@
 package io.keylane.transfer.load;
 
-import io.keylane.transfer.state.ExportedRollingStates;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.JobGraph;
@@ -19,6 +18,7 @@ import io.keylane.transfer.state.EarlyExportGuard;
 import io.keylane.transfer.state.EntryParser;
 import io.keylane.transfer.state.ExportHeader;
 import io.keylane.transfer.state.ExportedKeyFormats;
+import io.keylane.transfer.state.ExportedRollingStates;
 import io.keylane.transfer.state.ImportOptions;
 import io.keylane.transfer.state.ImportedWatermarks;
 import io.keylane.transfer.state.JsonLine;
@@ -98,8 +98,11 @@ public final class ExportFiles implements ImportSource {
         HeaderFile headerFile = findHeader(files);
         headerPath = headerFile.path();
         header = headerFile.header();
-        catalog = ExportedRollingStates.markMissedInput(header, StateCatalog.EMPTY.withSchemas(
-                ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph))), System.currentTimeMillis());
+        catalog = ExportedRollingStates.markMissedInput(
+                header,
+                StateCatalog.EMPTY.withSchemas(
+                        ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph))),
+                System.currentTimeMillis());
         formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
 
         var imported = new ImportedWatermarks(header, graph, options.maxWatermark());

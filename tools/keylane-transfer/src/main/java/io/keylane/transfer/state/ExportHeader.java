@@ -1,6 +1,5 @@
 package io.keylane.transfer.state;
 
-import io.keylane.protocol.MissedInputTracker;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.core.JacksonException;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.Limits;
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.MissedInputTracker;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SourcePosition;
 import java.io.IOException;
@@ -56,7 +56,7 @@ public record ExportHeader(
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> jsonFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> keyFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, ExportedRollingStates.Entry> rollingStates,
- @Nullable Long maxOutOfOrderness,
+        @Nullable Long maxOutOfOrderness,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts,
         @Nullable String jobInstanceId,
         @Nullable List<@Nullable Long> pendingOutputEpochs) {
@@ -150,7 +150,8 @@ public record ExportHeader(
                                 StateFormat::getName, format -> format.schema().valueFormat())),
                 ExportedJsonFormats.listFormats(formats),
                 ExportedKeyFormats.listFormats(formats),
-ExportedRollingStates.listStates(pin.catalog()), MissedInputTracker.findMaxOutOfOrderness(pin.catalog()),
+                ExportedRollingStates.listStates(pin.catalog()),
+                MissedInputTracker.findMaxOutOfOrderness(pin.catalog()),
                 pin.formerPartitionCounts(),
                 pin.jobInstanceId(),
                 pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExportedRollingStates {
     /** See {@link MissedInput}. */
     @JsonInclude(Include.NON_NULL)
-    public record Entry(@Nullable Long maxMissedEventTime, @Nullable Backfill backfill) {}
+    public record Entry(
+            @Nullable Long maxMissedEventTime, @Nullable Backfill backfill) {}
 
     private ExportedRollingStates() {}
 
@@ -57,7 +58,9 @@ public final class ExportedRollingStates {
     public static StateCatalog markMissedInput(ExportHeader header, StateCatalog catalog, long nowMillis) {
         Map<String, Entry> entries = Objects.requireNonNullElse(header.rollingStates(), Map.of());
         var watermarks = new JobWatermarks(
-                header.toPositions(), ExportedWatermarks.readKeyGroupWatermarks(header), ExportedWatermarks.readEventTime(header));
+                header.toPositions(),
+                ExportedWatermarks.readKeyGroupWatermarks(header),
+                ExportedWatermarks.readEventTime(header));
         return new MissedInputTracker(watermarks, header.maxOutOfOrderness(), nowMillis)
                 .markAddedStates(
                         catalog.mapSchemas(schema -> applyEntry(schema, entries.get(formatName(schema)))),
@@ -69,7 +72,8 @@ public final class ExportedRollingStates {
         if (declared == null || entry == null) {
             return schema;
         }
-        var exported = new MissedInput(Objects.requireNonNullElse(entry.maxMissedEventTime, Long.MIN_VALUE), entry.backfill);
+        var exported =
+                new MissedInput(Objects.requireNonNullElse(entry.maxMissedEventTime, Long.MIN_VALUE), entry.backfill);
         String conflict = declared.findConflict(exported);
         if (conflict != null) {
             throw new StartupException("Cannot import '%s': %s".formatted(formatName(schema), conflict));
