@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-json</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-cli</artifactId>
       <version>${project.version}</version>
     </dependency>

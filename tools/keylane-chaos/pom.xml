@@ -25,6 +25,10 @@
       <groupId>io.keylane</groupId>
       <artifactId>keylane-example-fraud</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-files</artifactId>
+    </dependency>
     <!-- The launcher puts the distribution's checker/lib on the class path of this command only. -->
     <dependency>
       <groupId>io.keylane</groupId>

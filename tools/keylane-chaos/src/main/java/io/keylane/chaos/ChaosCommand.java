@@ -1,5 +1,6 @@
 package io.keylane.chaos;
 
+import io.keylane.chaos.rules.RuledFraudJob;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.chaos.cases.CaseResult;
 import io.keylane.chaos.cases.CaseScenario;
@@ -125,6 +126,11 @@ public final class ChaosCommand implements Subcommand {
             description = "Creates output topics that the job must write in Kafka transactions.")
     boolean usesTransactions;
 
+    @Option(
+            names = "--rules",
+            description = "With random faults, also checks changing rules and a second destination against a replay.")
+    boolean checksRules;
+
     @Option(names = "--tls", description = "Uses mutual TLS on all connections between nodes.")
     boolean isTlsEnabled;
 
@@ -170,6 +176,9 @@ public final class ChaosCommand implements Subcommand {
                                 .orElseThrow(),
                 16);
         requireRange("--workers", getWorkerCount(), cases == null ? 1 : 3, 16);
+        if (checksRules && (cases != null || gapRepetitionCount > 0)) {
+            throw new StartupException("--rules cannot be combined with --cases or --measure-gaps");
+        }
         if (cases != null) {
             requireRange("With --cases, --measure-gaps", gapRepetitionCount, 0, 0);
             return runCases();
@@ -225,7 +234,7 @@ public final class ChaosCommand implements Subcommand {
     private RunPlan createChaosPlan(Duration duration) {
         return new RunPlan(
                 seed,
-                "fraud",
+                checksRules ? RuledFraudJob.NAME : "fraud",
                 usesTransactions,
                 CHAOS_KAFKA_PROPERTIES,
                 "chaos",

@@ -1,5 +1,7 @@
 package io.keylane.chaos;
 
+import io.keylane.chaos.rules.DecisionCheck;
+import io.keylane.chaos.rules.RuleLoad;
 import fraudchecker.kafka.Topics;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.workload.Workload;
@@ -95,6 +97,7 @@ final class ChaosRun {
         Recorder recorder = new Recorder(commands, directory, topics, workload, system.getClient(), violations, log);
         recorder.startRecording(processMonitor, plan.checksState());
         InputLoad load = InputLoad.startLoad(checker, producerWorkload, topics, plan.eventsPerSecond());
+        RuleLoad ruleLoad = plan.checksRules() ? new RuleLoad(topics, plan.seed()) : null;
         log.logEvent("Sending %,d payments per second".formatted(plan.eventsPerSecond()));
 
         FaultInjector injector = new FaultInjector(system, log);
@@ -115,6 +118,9 @@ final class ChaosRun {
             violations.addViolation(Promise.P5, "a node or a command failed: " + exception.getMessage());
         }
 
+        if (ruleLoad != null) {
+            ruleLoad.stopLoad();
+        }
         long sentCount = 0;
         if (plan.stopsInput() || !violations.isEmpty()) {
             load.stopLoad();
@@ -131,6 +137,9 @@ final class ChaosRun {
             throw new StartupException("The broker acknowledged %d records, but holds %d"
                     .formatted(sentCount, verification.inputRecordCount()));
         }
+        if (ruleLoad != null) {
+            log.logEvent("Compared %,d decisions in Kafka and in files with a replay of the rules".formatted(new DecisionCheck(topics, directory.getArchive(), violations).checkDecisions()));
+        }
         recorder.stopRecording();
         long timedScoreCount = recorder.checkHistory(injector.getQuorumLosses());
         return createReport(injector, recorder, verification.inputRecordCount(), timedScoreCount);
@@ -144,7 +153,11 @@ final class ChaosRun {
         if (hasPreload) {
             checker.startCommand("produce", workload, "--phase=preload").waitForReport();
         }
-        List<String> jobArguments = checker.getJobArguments(workload);
+        List<String> jobArguments = new ArrayList<>(checker.getJobArguments(workload));
+        if (plan.checksRules()) {
+            RuleLoad.createTopics(topics, plan.usesTransactions());
+            jobArguments.add(0, directory.getArchive().toString());
+        }
         List<String> classPath = Jobs.resolveClassPath(
                 List.of(installation.homeDirectory().resolve("tools/*").toString()));
         cluster.startCluster(

@@ -30,6 +30,10 @@ record RunDirectory(Path root) {
         return root.resolve("disk-images");
     }
 
+    Path getArchive() {
+        return root.resolve("archive");
+    }
+
     Path getEventLog() {
         return root.resolve("events.log");
     }

@@ -1,5 +1,6 @@
 package io.keylane.chaos;
 
+import io.keylane.chaos.rules.RuledFraudJob;
 import io.keylane.chaos.cluster.SystemUnderTest;
 import io.keylane.launcher.local.ClusterSpec;
 import io.keylane.launcher.process.Role;
@@ -31,6 +32,10 @@ record RunPlan(
         List<String> jvmOptions,
         long maxResidentMebibytes) {
     private static final int TASKS_PER_WORKER = 2;
+
+    boolean checksRules() {
+        return jobName.equals(RuledFraudJob.NAME);
+    }
 
     Map<String, String> getWorkloadOverrides() {
         return Map.of(

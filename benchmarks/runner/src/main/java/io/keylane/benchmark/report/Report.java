@@ -27,6 +27,8 @@ public final class Report {
             Map.entry("lookup-p99", Metric.LOOKUP_P99_MS),
             Map.entry("lookup-age-p99", Metric.LOOKUP_AGE_P99_MS),
             Map.entry("lookup-errors", Metric.LOOKUP_ERRORS),
+            Map.entry("rule-apply-p99", Metric.RULE_APPLY_P99_MS),
+            Map.entry("rule-publish-p99", Metric.RULE_PUBLISH_P99_MS),
             Map.entry("window-p99", Metric.WINDOW_P99_MS),
             Map.entry("recovery-s", Metric.RECOVERY_SECONDS),
             Map.entry("partition-p99", Metric.MEDIAN_PARTITION_P99_MS),

@@ -44,6 +44,10 @@ final class CheckerCommands {
         return "127.0.0.1:" + slot.getBrokerPort();
     }
 
+    int getCardCount() {
+        return load.workload().cardCount();
+    }
+
     long getBrokerPid() {
         return Objects.requireNonNull(broker).process().pid();
     }

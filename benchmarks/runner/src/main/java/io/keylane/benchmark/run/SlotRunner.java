@@ -1,5 +1,6 @@
 package io.keylane.benchmark.run;
 
+import io.keylane.benchmark.rules.RuleUpdates;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.watch.WatchReport;
 import io.keylane.benchmark.lookup.LookupLoad;
@@ -116,7 +117,10 @@ public final class SlotRunner {
             ChildProcess lookups = benchmarkCase.sendsLookups()
                     ? keylane.startLookups(slot.clientCores(), checker.getBootstrapServers())
                     : null;
-            watch = new MeasuredPhase(plan, checker, keylane, figures).measurePhase(keylane::injectFault);
+try (RuleUpdates rules = benchmarkCase.updatesRules() ? new RuleUpdates(checker.getBootstrapServers()) : null) {
+watch = new MeasuredPhase(plan, checker, keylane, figures).measurePhase(keylane::injectFault);
+if (rules != null) { figures.putAll(rules.verifyResults()); }
+}
             if (lookups != null) {
                 LookupLoad.Report report = lookups.waitForReport(LookupLoad.Report.class);
                 figures.putAll(report.figures());
@@ -198,6 +202,9 @@ public final class SlotRunner {
             Case benchmarkCase, CheckerCommands checker, MeasuredSystem system, List<String> arguments)
             throws IOException, InterruptedException {
         checker.startBroker();
+        if (benchmarkCase.updatesRules()) {
+            RuleUpdates.createBlocklist(checker.getBootstrapServers(), checker.getCardCount());
+        }
         system.startJob(arguments);
         checker.completePreload(benchmarkCase.getPreloadRate());
     }

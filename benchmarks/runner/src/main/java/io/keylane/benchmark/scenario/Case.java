@@ -1,5 +1,6 @@
 package io.keylane.benchmark.scenario;
 
+import io.keylane.benchmark.rules.BlocklistJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -189,6 +190,10 @@ public final class Case {
 
     public boolean sendsLookups() {
         return sendsLookups;
+    }
+
+    public boolean updatesRules() {
+        return jobName.equals(BlocklistJob.NAME);
     }
 
     public boolean restartsAfterPreload() {

@@ -1,5 +1,6 @@
 package io.keylane.benchmark.scenario;
 
+import io.keylane.benchmark.rules.BlocklistJob;
 import io.keylane.benchmark.job.DependentReadsJob;
 import io.keylane.benchmark.job.ModelCallsJob;
 import io.keylane.benchmark.job.WideReadsJob;
@@ -30,6 +31,7 @@ public final class Catalog {
         addHotKeyCases();
         addLookupCases();
         addModelCallCases();
+        addRuleCases();
         addStallCases();
         addFaultCases(Math.round(FAULT_SHARE_OF_PEAK * peakRate));
         addSlowMachineCases();
@@ -181,6 +183,12 @@ public final class Catalog {
 
     private Case addModelCallCase(String variant) {
         return addCase("model-calls/" + variant).setJob(ModelCallsJob.NAME).setWorkload("no-hot-key");
+    }
+
+    private void addRuleCases() {
+        addCase("rule-updates/blocklist").setJob(BlocklistJob.NAME).setRate(HEADLINE_RATE).setTarget("a change applies within 1 s");
+        addCase("rule-updates/baseline").setRate(HEADLINE_RATE);
+        addRatio("rule-updates/blocklist", "rule-updates/baseline", Metric.EVENTS_PER_CPU_SECOND, "> 0.95");
     }
 
     private void addStallCases() {

@@ -1,0 +1,5 @@
+/** Topics for broadcast state, and their model. */
+@NullMarked
+package fraudchecker.rules;
+
+import org.jspecify.annotations.NullMarked;
