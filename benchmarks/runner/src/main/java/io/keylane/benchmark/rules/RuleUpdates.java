@@ -26,6 +26,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 @SuppressWarnings("FutureReturnValueIgnored") // The verification counts the probes, and the job checks the blocklist.
 public final class RuleUpdates implements AutoCloseable {
     private static final String KEY = "rule";
+    private static final int MIN_CARD_COUNT = 10_000_000;
     private static final long PROBE_INTERVAL_MILLIS = 10;
     private static final int PROBES_PER_UPDATE = 10;
     private static final Duration RESULT_TIMEOUT = Duration.ofSeconds(30);
@@ -42,14 +43,14 @@ public final class RuleUpdates implements AutoCloseable {
         executor.scheduleAtFixedRate(this::sendRecords, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Creates the job's topics, and writes the blocked ones of {@code cardCount} cards. */
+    /** Creates the job's topics, and writes the blocked ones of at least 10 million cards, so that a smaller workload has the same table. */
     public static void createBlocklist(String bootstrapServers, int cardCount) throws InterruptedException {
         var topics = new RuleTopics(new Topics(bootstrapServers, ""));
         try (var producer = Clients.createProducer(topics.topics(), Map.of())) {
             topics.createTopic(BlocklistJob.BLOCKLIST, 1, RuleTopics.RULE_CONFIG);
             topics.createTopic(BlocklistJob.PROBES, 1, Map.of());
             topics.createTopic(BlocklistJob.RESULTS, 1, TopicAdmin.OUTPUT_CONFIG);
-            for (int card = Identifiers.HOT_KEY; card < cardCount; card++) {
+            for (int card = Identifiers.HOT_KEY; card < Math.max(cardCount, MIN_CARD_COUNT); card++) {
                 String cardId = Identifiers.formatCardId(card);
                 if (BlocklistJob.isBlocked(cardId)) {
                     producer.send(topics.createRecord(BlocklistJob.BLOCKLIST, cardId, Long.toString(BlocklistJob.getBlockedValue(cardId))));
