@@ -1,0 +1,34 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.keylane</groupId>
+    <artifactId>keylane-parent</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>keylane-example-scoring</artifactId>
+  <description>Scores payments with changing rules, a blocklist and a model server, and serves each card's profile.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
