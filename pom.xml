@@ -39,6 +39,7 @@
     <module>examples/fraud</module>
     <module>examples/merchants</module>
     <module>examples/features</module>
+    <module>examples/scoring</module>
     <module>examples/tutorial</module>
     <module>examples/nexmark</module>
     <module>benchmarks/checker</module>

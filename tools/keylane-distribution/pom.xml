@@ -38,6 +38,11 @@
     </dependency>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-example-scoring</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-example-merchants</artifactId>
       <version>${project.version}</version>
     </dependency>

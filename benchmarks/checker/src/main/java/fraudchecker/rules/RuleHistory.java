@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 public final class RuleHistory {
     private static final long ACTIVATION_DELAY_MILLIS = 750;
 
-    private record Version(long activationMillis, @Nullable Long value, @Nullable Version previous) {}
+    private record Version(
+            long activationMillis,
+            @Nullable Long value,
+            @Nullable Version previous) {}
 
     private final Map<String, Version> newestVersions = new HashMap<>();
 
@@ -20,7 +23,8 @@ public final class RuleHistory {
         if (text == null || text.matches("[0-9]+")) {
             Long value = text == null ? null : Long.valueOf(text);
             newestVersions.compute(
-                    record.key(), (key, previous) -> new Version(record.timeMillis() + ACTIVATION_DELAY_MILLIS, value, previous));
+                    record.key(),
+                    (key, previous) -> new Version(record.timeMillis() + ACTIVATION_DELAY_MILLIS, value, previous));
         }
     }
 

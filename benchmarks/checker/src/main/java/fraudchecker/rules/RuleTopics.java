@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 /** Creates, writes and scans topics whose keys and values are text. Each name gets the prefix of {@code topics}. */
 public record RuleTopics(Topics topics) {
     public static final Map<String, String> RULE_CONFIG = Map.of(
-            "message.timestamp.type", "LogAppendTime", "cleanup.policy", "compact", "min.compaction.lag.ms", "604800000");
+            "message.timestamp.type",
+            "LogAppendTime",
+            "cleanup.policy",
+            "compact",
+            "min.compaction.lag.ms",
+            "604800000");
 
     /** {@code timeMillis} is the record's timestamp. */
     public record TextRecord(String key, @Nullable String value, long timeMillis) {}
@@ -28,14 +33,16 @@ public record RuleTopics(Topics topics) {
     public void createTopic(String name, int partitionCount, Map<String, String> config)
             throws ExecutionException, InterruptedException {
         try (var admin = Clients.createAdmin(topics)) {
-            admin.createTopics(List.of(new NewTopic(topics.prefix() + name, partitionCount, (short) -1).configs(config)))
+            admin.createTopics(
+                            List.of(new NewTopic(topics.prefix() + name, partitionCount, (short) -1).configs(config)))
                     .all()
                     .get();
         }
     }
 
     public ProducerRecord<byte[], byte[]> createRecord(String name, String key, @Nullable String value) {
-        return new ProducerRecord<>(topics.prefix() + name, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
+        return new ProducerRecord<>(
+                topics.prefix() + name, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
     }
 
     /** Passes on the committed records, one partition after another. */

@@ -50,6 +50,10 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
         records = KafkaSource.builder(cluster, topic).build();
     }
 
+    /**
+     * Any exception of a format makes its record invalid, so a format must not call a service. Only a {@link SerdeFormat} may: an exception
+     * that its predicate does not accept repeats the record.
+     */
     public static <K, V> KafkaBroadcastSource<K, V> create(
             KafkaCluster cluster, String topic, Serializer<K> keyFormat, Serializer<V> valueFormat) {
         return new KafkaBroadcastSource<>(cluster, topic, keyFormat, valueFormat, DEFAULT_ACTIVATION_DELAY);
@@ -75,15 +79,17 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
     @Override
     public BroadcastUpdate<K, V> decodeUpdate(ConsumerRecord<byte[], byte[]> record) {
         K key = null;
+        Serializer<?> currentFormat = keyFormat;
         try {
             if (record.key() == null) {
                 throw new InvalidRecordException("The record has no key");
             }
             key = keyFormat.fromBytes(record.key());
+            currentFormat = valueFormat;
             return new BroadcastUpdate<>(
                     key, record.value() == null ? null : valueFormat.fromBytes(record.value()), record.timestamp());
         } catch (RuntimeException exception) {
-            if (!InvalidRecordException.isDeclaredBy(exception)) {
+            if (currentFormat instanceof SerdeFormat && !InvalidRecordException.isDeclaredBy(exception)) {
                 // A schema registry may be unreachable. Other workers must not apply what this one ignores.
                 throw exception;
             }

@@ -13,9 +13,20 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 
 class KafkaBroadcastSourceTest extends BrokerFixture {
+    record Unchecked(long amount) {}
+
+    record Limit(long amount) {
+        Limit {
+            if (amount < 0) {
+                throw new IllegalStateException("amount=%d must not be negative".formatted(amount));
+            }
+        }
+    }
+
     @Test
     void namesSettingsThatDefaultTopicLacks() {
         assertThatThrownBy(createSource(topic)::discoverHistoryMillis)
@@ -60,6 +71,28 @@ class KafkaBroadcastSourceTest extends BrokerFixture {
         assertThat(decodeRecord(key, new byte[3]).key()).isEqualTo("clé");
         assertThat(decodeRecord(key, new byte[3]).failure()).isNotNull();
         assertThat(decodeRecord(null, new byte[8]).failure()).hasMessage("The record has no key");
+    }
+
+    @Test
+    void ignoresRecordThatConstructorRefuses() {
+        byte[] value = Serializers.forRecord(Unchecked.class).toBytes(new Unchecked(-1));
+
+        var update = KafkaBroadcastSource.create(cluster, topic, Serializers.STRING, Serializers.forRecord(Limit.class))
+                .decodeUpdate(new ConsumerRecord<>(topic, 0, 0, new byte[] {'k'}, value));
+
+        assertThat(update.failure()).isNotNull();
+    }
+
+    @Test
+    void repeatsRecordUnlessSerdeDeclaresItInvalid() {
+        var record = new ConsumerRecord<>(topic, 0, 0, new byte[] {'k'}, new byte[3]);
+        var undeclared = KafkaBroadcastSource.create(
+                cluster, topic, Serializers.STRING, SerdeFormat.forSerde(topic, Serdes.Long()));
+        var declared = KafkaBroadcastSource.create(
+                cluster, topic, Serializers.STRING, SerdeFormat.forSerde(topic, Serdes.Long(), exception -> true));
+
+        assertThatThrownBy(() -> undeclared.decodeUpdate(record)).isInstanceOf(RuntimeException.class);
+        assertThat(declared.decodeUpdate(record).failure()).isNotNull();
     }
 
     private BroadcastUpdate<String, Long> decodeRecord(byte[] key, byte[] value) {

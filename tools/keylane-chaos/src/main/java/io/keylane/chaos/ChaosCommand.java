@@ -1,6 +1,5 @@
 package io.keylane.chaos;
 
-import io.keylane.chaos.rules.RuledFraudJob;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.chaos.cases.CaseResult;
 import io.keylane.chaos.cases.CaseScenario;
@@ -10,6 +9,7 @@ import io.keylane.chaos.fault.GapScenario;
 import io.keylane.chaos.fault.RandomScenario;
 import io.keylane.chaos.fault.Scenario;
 import io.keylane.chaos.probe.ProbedFraudJob;
+import io.keylane.chaos.rules.RuledFraudJob;
 import io.keylane.cli.Subcommand;
 import io.keylane.launcher.local.ClusterDirectory;
 import io.keylane.launcher.process.Installation;

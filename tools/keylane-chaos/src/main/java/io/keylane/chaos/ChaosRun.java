@@ -1,7 +1,5 @@
 package io.keylane.chaos;
 
-import io.keylane.chaos.rules.DecisionCheck;
-import io.keylane.chaos.rules.RuleLoad;
 import fraudchecker.kafka.Topics;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.workload.Workload;
@@ -19,6 +17,8 @@ import io.keylane.chaos.cluster.SystemUnderTest;
 import io.keylane.chaos.cluster.Zones;
 import io.keylane.chaos.fault.FaultInjector;
 import io.keylane.chaos.fault.Scenario;
+import io.keylane.chaos.rules.DecisionCheck;
+import io.keylane.chaos.rules.RuleLoad;
 import io.keylane.cli.demo.Checker;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.launcher.local.LocalCluster;
@@ -138,7 +138,8 @@ final class ChaosRun {
                     .formatted(sentCount, verification.inputRecordCount()));
         }
         if (ruleLoad != null) {
-            log.logEvent("Compared %,d decisions in Kafka and in files with a replay of the rules".formatted(new DecisionCheck(topics, directory.getArchive(), violations).checkDecisions()));
+            log.logEvent("Compared %,d decisions in Kafka and in files with a replay of the rules"
+                    .formatted(new DecisionCheck(topics, directory.getArchive(), violations).checkDecisions()));
         }
         recorder.stopRecording();
         long timedScoreCount = recorder.checkHistory(injector.getQuorumLosses());

@@ -1,7 +1,7 @@
 package io.keylane.chaos;
 
-import io.keylane.chaos.rules.RuledFraudJob;
 import io.keylane.chaos.cluster.SystemUnderTest;
+import io.keylane.chaos.rules.RuledFraudJob;
 import io.keylane.launcher.local.ClusterSpec;
 import io.keylane.launcher.process.Role;
 import java.time.Duration;

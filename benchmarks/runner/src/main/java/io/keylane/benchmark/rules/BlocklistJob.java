@@ -55,13 +55,15 @@ public final class BlocklistJob implements Job {
     public void defineGraph(JobGraph graph, List<String> arguments) {
         KafkaCluster kafka = FraudOptions.parseArguments(arguments).createKafkaCluster();
         BroadcastState<String, Long> blocklist = graph.broadcast(
-                BLOCKLIST, KafkaBroadcastSource.create(kafka, BLOCKLIST, Serializers.STRING, JsonFormat.forClass(Long.class)));
+                BLOCKLIST,
+                KafkaBroadcastSource.create(kafka, BLOCKLIST, Serializers.STRING, JsonFormat.forClass(Long.class)));
         new FraudJob(function -> new CardLookup(function, blocklist)).defineGraph(graph, arguments);
         graph.readFrom(
                         PROBES,
                         KafkaSource.builder(kafka, PROBES)
                                 .build()
-                                .decodeRecords(record -> new Probe(new String(record.key(), UTF_8), new String(record.value(), UTF_8))))
+                                .decodeRecords(record ->
+                                        new Probe(new String(record.key(), UTF_8), new String(record.value(), UTF_8))))
                 .keyBy(Probe::key, Serializers.STRING, Serializers.forRecord(Probe.class))
                 .process("probe", new ProbeLookup(blocklist))
                 .writeTo(KafkaSink.create(kafka, RESULTS, (result, writer) -> {
@@ -85,7 +87,8 @@ public final class BlocklistJob implements Job {
             return context -> {
                 Long value = entry.get();
                 if (isBlocked(cardId) ? value == null || value != getBlockedValue(cardId) : value != null) {
-                    throw new IllegalStateException("The blocklist has value=%s for cardId=%s".formatted(value, cardId));
+                    throw new IllegalStateException(
+                            "The blocklist has value=%s for cardId=%s".formatted(value, cardId));
                 }
                 callback.run(context);
             };

@@ -53,7 +53,8 @@ public final class RuleUpdates implements AutoCloseable {
             for (int card = Identifiers.HOT_KEY; card < Math.max(cardCount, MIN_CARD_COUNT); card++) {
                 String cardId = Identifiers.formatCardId(card);
                 if (BlocklistJob.isBlocked(cardId)) {
-                    producer.send(topics.createRecord(BlocklistJob.BLOCKLIST, cardId, Long.toString(BlocklistJob.getBlockedValue(cardId))));
+                    producer.send(topics.createRecord(
+                            BlocklistJob.BLOCKLIST, cardId, Long.toString(BlocklistJob.getBlockedValue(cardId))));
                 }
             }
         } catch (ExecutionException exception) {
@@ -80,17 +81,23 @@ public final class RuleUpdates implements AutoCloseable {
         List<Long> publishMillis = new ArrayList<>();
         Set<Long> seenValues = new HashSet<>();
         for (TextRecord result : waitForResults()) {
-            long timeMillis = Long.parseLong(Objects.requireNonNull(result.value()).split(" ", 2)[0]);
+            long timeMillis =
+                    Long.parseLong(Objects.requireNonNull(result.value()).split(" ", 2)[0]);
             Long sendMillis = history.findValue(KEY, timeMillis);
             if (!(timeMillis + " " + sendMillis).equals(result.value())) {
-                throw new StartupException("A probe has result='%s', expected value=%s".formatted(result.value(), sendMillis));
+                throw new StartupException(
+                        "A probe has result='%s', expected value=%s".formatted(result.value(), sendMillis));
             }
             if (sendMillis != null && seenValues.add(sendMillis)) {
                 applyMillis.add(timeMillis - sendMillis);
                 publishMillis.add(result.timeMillis() - sendMillis);
             }
         }
-        return Map.of(Metric.RULE_APPLY_P99_MS, computeP99(applyMillis), Metric.RULE_PUBLISH_P99_MS, computeP99(publishMillis));
+        return Map.of(
+                Metric.RULE_APPLY_P99_MS,
+                computeP99(applyMillis),
+                Metric.RULE_PUBLISH_P99_MS,
+                computeP99(publishMillis));
     }
 
     private List<TextRecord> waitForResults() throws ExecutionException, InterruptedException {
@@ -107,7 +114,11 @@ public final class RuleUpdates implements AutoCloseable {
     }
 
     private static double computeP99(List<Long> values) {
-        return values.stream().sorted().skip(values.size() * 99L / 100).findFirst().orElseThrow();
+        return values.stream()
+                .sorted()
+                .skip(values.size() * 99L / 100)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Override

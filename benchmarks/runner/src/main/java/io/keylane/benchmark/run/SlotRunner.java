@@ -1,6 +1,5 @@
 package io.keylane.benchmark.run;
 
-import io.keylane.benchmark.rules.RuleUpdates;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.watch.WatchReport;
 import io.keylane.benchmark.lookup.LookupLoad;
@@ -8,6 +7,7 @@ import io.keylane.benchmark.process.ChildProcess;
 import io.keylane.benchmark.process.ProcessGroup;
 import io.keylane.benchmark.report.Metric;
 import io.keylane.benchmark.report.RunResult;
+import io.keylane.benchmark.rules.RuleUpdates;
 import io.keylane.benchmark.scenario.Case;
 import io.keylane.benchmark.system.Deployment;
 import io.keylane.benchmark.system.FlinkSystem;
@@ -117,10 +117,13 @@ public final class SlotRunner {
             ChildProcess lookups = benchmarkCase.sendsLookups()
                     ? keylane.startLookups(slot.clientCores(), checker.getBootstrapServers())
                     : null;
-try (RuleUpdates rules = benchmarkCase.updatesRules() ? new RuleUpdates(checker.getBootstrapServers()) : null) {
-watch = new MeasuredPhase(plan, checker, keylane, figures).measurePhase(keylane::injectFault);
-if (rules != null) { figures.putAll(rules.verifyResults()); }
-}
+            try (RuleUpdates rules =
+                    benchmarkCase.updatesRules() ? new RuleUpdates(checker.getBootstrapServers()) : null) {
+                watch = new MeasuredPhase(plan, checker, keylane, figures).measurePhase(keylane::injectFault);
+                if (rules != null) {
+                    figures.putAll(rules.verifyResults());
+                }
+            }
             if (lookups != null) {
                 LookupLoad.Report report = lookups.waitForReport(LookupLoad.Report.class);
                 figures.putAll(report.figures());

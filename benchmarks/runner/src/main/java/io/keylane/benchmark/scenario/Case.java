@@ -27,6 +27,9 @@ public final class Case {
         }
     }
 
+    /** The distribution has this job. All others are classes of the runner. */
+    public static final String DEFAULT_JOB_NAME = "fraud";
+
     private static final int REPLICA_COUNT = 3;
     /** The smallest heap and off-heap budgets of a storage node need this much. */
     private static final long MIN_NODE_STATE_BYTES = 48 << 20;
@@ -36,7 +39,7 @@ public final class Case {
     private final List<String> systemArguments = new ArrayList<>();
     private final List<String> jobArguments = new ArrayList<>();
     private Engine engine = Engine.KEYLANE;
-    private String jobName = "fraud";
+    private String jobName = DEFAULT_JOB_NAME;
     private String workloadName = "standard";
     private String target = "";
     private Fault fault = Fault.NONE;

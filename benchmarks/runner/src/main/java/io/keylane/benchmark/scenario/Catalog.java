@@ -1,10 +1,10 @@
 package io.keylane.benchmark.scenario;
 
-import io.keylane.benchmark.rules.BlocklistJob;
 import io.keylane.benchmark.job.DependentReadsJob;
 import io.keylane.benchmark.job.ModelCallsJob;
 import io.keylane.benchmark.job.WideReadsJob;
 import io.keylane.benchmark.report.Metric;
+import io.keylane.benchmark.rules.BlocklistJob;
 import io.keylane.node.StartupException;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,7 +186,10 @@ public final class Catalog {
     }
 
     private void addRuleCases() {
-        addCase("rule-updates/blocklist").setJob(BlocklistJob.NAME).setRate(HEADLINE_RATE).setTarget("a change applies within 1 s");
+        addCase("rule-updates/blocklist")
+                .setJob(BlocklistJob.NAME)
+                .setRate(HEADLINE_RATE)
+                .setTarget("a change applies within 1 s");
         addCase("rule-updates/baseline").setRate(HEADLINE_RATE);
         addRatio("rule-updates/blocklist", "rule-updates/baseline", Metric.EVENTS_PER_CPU_SECOND, "> 0.95");
     }

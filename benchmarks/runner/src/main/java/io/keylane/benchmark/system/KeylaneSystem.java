@@ -2,8 +2,6 @@ package io.keylane.benchmark.system;
 
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
-import io.keylane.benchmark.job.DependentReadsJob;
-import io.keylane.benchmark.job.WideReadsJob;
 import io.keylane.benchmark.lookup.LookupLoad;
 import io.keylane.benchmark.process.ChildProcess;
 import io.keylane.benchmark.process.CoreSet;
@@ -174,7 +172,7 @@ public final class KeylaneSystem implements MeasuredSystem {
 
     private ChildProcess launchCluster(List<String> caseArguments) {
         List<String> arguments = new ArrayList<>(List.of("--job=" + jobName, "--base-port=" + deployment.basePort()));
-        if (jobName.equals(DependentReadsJob.NAME) || jobName.equals(WideReadsJob.NAME)) {
+        if (!jobName.equals(Case.DEFAULT_JOB_NAME)) {
             arguments.add("--class-path=" + System.getProperty("keylane.benchmark-classes"));
         }
         if (!caseArguments.contains("--latency")) {

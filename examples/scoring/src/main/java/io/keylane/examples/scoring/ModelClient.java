@@ -24,8 +24,10 @@ final class ModelClient implements AutoCloseable {
 
     private final URI modelUri;
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
-    private final HttpClient client =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(executor).build();
+    private final HttpClient client = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .executor(executor)
+            .build();
 
     ModelClient(URI modelUri) {
         this.modelUri = modelUri;
@@ -35,12 +37,14 @@ final class ModelClient implements AutoCloseable {
         HttpRequest request = HttpRequest.newBuilder(modelUri)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(REQUEST_FORMAT.toBytes(new Request(features))))
                 .build();
-        return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).thenApply(response -> {
-            if (response.statusCode() != 200) {
-                throw new IllegalStateException("The model server answered with status=" + response.statusCode());
-            }
-            return RESPONSE_FORMAT.fromBytes(response.body()).risks();
-        });
+        return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+                .thenApply(response -> {
+                    if (response.statusCode() != 200) {
+                        throw new IllegalStateException(
+                                "The model server answered with status=" + response.statusCode());
+                    }
+                    return RESPONSE_FORMAT.fromBytes(response.body()).risks();
+                });
     }
 
     @Override

@@ -19,9 +19,14 @@ public final class ModelServer {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
-                List<Double> risks = ModelClient.REQUEST_FORMAT.fromBytes(exchange.getRequestBody().readAllBytes()).features().stream()
-                        .map(features -> Math.min(0.5, features.amount() / 2000) + (features.isNewCountry() ? 0.5 : 0))
-                        .toList();
+                List<Double> risks =
+                        ModelClient.REQUEST_FORMAT
+                                .fromBytes(exchange.getRequestBody().readAllBytes())
+                                .features()
+                                .stream()
+                                .map(features ->
+                                        Math.min(0.5, features.amount() / 2000) + (features.isNewCountry() ? 0.5 : 0))
+                                .toList();
                 byte[] body = ModelClient.RESPONSE_FORMAT.toBytes(new ModelClient.Response(risks));
                 exchange.sendResponseHeaders(200, body.length);
                 exchange.getResponseBody().write(body);

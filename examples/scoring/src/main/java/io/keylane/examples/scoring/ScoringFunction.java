@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** Updates a card's profile, asks the model for the payment's risk, and applies the rules of the payment's time. */
 final class ScoringFunction implements KeyedFunction<String, Payment, Decision> {
     private static final String APPROVED = "approved";
-    private static final ValueState<CardProfile> PROFILE = ValueState.declare("profile", Serializers.forRecord(CardProfile.class));
+    private static final ValueState<CardProfile> PROFILE =
+            ValueState.declare("profile", Serializers.forRecord(CardProfile.class));
 
-    private record Resources(ModelClient client, AsyncCall<Features, Double> model, Counter declines, Histogram risks) {}
+    private record Resources(
+            ModelClient client, AsyncCall<Features, Double> model, Counter declines, Histogram risks) {}
 
     private final BroadcastState<String, Rule> rules;
     private final BroadcastState<String, BlockedCard> blocklist;
@@ -47,7 +49,8 @@ final class ScoringFunction implements KeyedFunction<String, Payment, Decision> 
         var client = new ModelClient(modelUri);
         resources = new Resources(
                 client,
-                AsyncCall.createBatched("model", client::predictRisks, Duration.ofSeconds(4), 4, 256, Duration.ofMillis(2)),
+                AsyncCall.createBatched(
+                        "model", client::predictRisks, Duration.ofSeconds(4), 4, 256, Duration.ofMillis(2)),
                 context.getCounter("declined_payments"),
                 context.getHistogram("risk", 0.25, 0.5, 0.75));
     }
@@ -72,14 +75,16 @@ final class ScoringFunction implements KeyedFunction<String, Payment, Decision> 
             // The handler runs after the card's next payment may have started, so it cannot use the futures.
             BlockedCard blocked = blockedCard.get();
             Map<String, Rule> activeRules = allRules.get();
-            boolean isNewCountry = profile.paymentCount() > 0 && !profile.countries().contains(payment.country());
-            context.emitAsync(opened.model(), new Features(payment.amount().doubleValue(), isNewCountry), (result, output) -> {
-                double risk = result.get();
-                String outcome = blocked == null ? applyRules(activeRules, payment, risk) : blocked.reason();
-                opened.risks().recordValue(risk);
-                opened.declines().add(outcome.equals(APPROVED) ? 0 : 1);
-                output.emit(new Decision(payment, risk, outcome));
-            });
+            boolean isNewCountry =
+                    profile.paymentCount() > 0 && !profile.countries().contains(payment.country());
+            context.emitAsync(
+                    opened.model(), new Features(payment.amount().doubleValue(), isNewCountry), (result, output) -> {
+                        double risk = result.get();
+                        String outcome = blocked == null ? applyRules(activeRules, payment, risk) : blocked.reason();
+                        opened.risks().recordValue(risk);
+                        opened.declines().add(outcome.equals(APPROVED) ? 0 : 1);
+                        output.emit(new Decision(payment, risk, outcome));
+                    });
         };
     }
 

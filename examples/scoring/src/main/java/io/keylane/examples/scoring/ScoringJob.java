@@ -40,30 +40,43 @@ public final class ScoringJob implements Job {
     public void defineGraph(JobGraph graph, List<String> arguments) {
         if (arguments.size() != 4) {
             throw new IllegalArgumentException(
-                    "Expected the arguments BOOTSTRAP_SERVERS MODEL_URL BLOCKLIST_FILE ARCHIVE_DIRECTORY, but got " + arguments.size());
+                    "Expected the arguments BOOTSTRAP_SERVERS MODEL_URL BLOCKLIST_FILE ARCHIVE_DIRECTORY, but got "
+                            + arguments.size());
         }
         KafkaCluster kafka = KafkaCluster.builder(arguments.get(0)).build();
         Path archive = Path.of(arguments.get(3));
-        var rules = graph.broadcast("rules", KafkaBroadcastSource.create(kafka, "rules", Serializers.STRING, JsonFormat.forClass(Rule.class)));
+        var rules = graph.broadcast(
+                "rules",
+                KafkaBroadcastSource.create(kafka, "rules", Serializers.STRING, JsonFormat.forClass(Rule.class)));
         var blocklist = graph.broadcast(
                 "blocklist",
                 BroadcastSource.fromBounded(
-                        JsonLinesSource.create(Path.of(arguments.get(2)), JsonFormat.forClass(BlockedCard.class)), BlockedCard::cardId));
+                        JsonLinesSource.create(Path.of(arguments.get(2)), JsonFormat.forClass(BlockedCard.class)),
+                        BlockedCard::cardId));
 
-        DataStream<Payment> payments = graph.readFrom("payments", KafkaSource.builder(kafka, "payments").build().decodeValues(PAYMENT_FORMAT))
+        DataStream<Payment> payments = graph.readFrom(
+                        "payments",
+                        KafkaSource.builder(kafka, "payments").build().decodeValues(PAYMENT_FORMAT))
                 .withDeadLetters(INVALID_PAYMENTS);
-        DataStream<Decision> decisions = payments.keyBy(Payment::cardId, Serializers.STRING, Serializers.forStrictRecord(Payment.class))
+        DataStream<Decision> decisions = payments.keyBy(
+                        Payment::cardId, Serializers.STRING, Serializers.forStrictRecord(Payment.class))
                 .withDeadLetters(INVALID_PAYMENTS)
                 .process("card", new ScoringFunction(rules, blocklist, URI.create(arguments.get(1))));
 
         decisions.writeTo(KafkaSink.create(kafka, "decisions", (decision, writer) -> {
             writer.writeKey(decision.payment().cardId());
             writer.writeValue(DECISION_FORMAT.toBytes(decision));
+            writer.setTimestamp(decision.payment().time().toEpochMilli());
         }));
-        decisions.writeTo(JsonLinesSink.create(archive, "decisions", DECISION_FORMAT).withRolling(ARCHIVE_FILE_BYTES, ARCHIVE_DELAY));
+        decisions.writeTo(JsonLinesSink.create(archive, "decisions", DECISION_FORMAT)
+                .withRolling(ARCHIVE_FILE_BYTES, ARCHIVE_DELAY));
         payments.getSideOutput(INVALID_PAYMENTS)
                 .union(decisions.getSideOutput(INVALID_PAYMENTS))
-                .map(letter -> new Rejection(letter.partition(), letter.offset(), String.valueOf(letter.exception().getMessage())))
-                .writeTo(JsonLinesSink.create(archive, "rejections", JsonFormat.forClass(Rejection.class)).withRolling(ARCHIVE_FILE_BYTES, ARCHIVE_DELAY));
+                .map(letter -> new Rejection(
+                        letter.partition(),
+                        letter.offset(),
+                        String.valueOf(letter.exception().getMessage())))
+                .writeTo(JsonLinesSink.create(archive, "rejections", JsonFormat.forClass(Rejection.class))
+                        .withRolling(ARCHIVE_FILE_BYTES, ARCHIVE_DELAY));
     }
 }

@@ -39,18 +39,29 @@ public final class Walkthrough {
             createTopics(config);
             return;
         }
-        Map<String, Object> consumerConfig =
-                Map.of("bootstrap.servers", arguments[1], "isolation.level", "read_committed", "auto.offset.reset", "earliest");
+        Map<String, Object> consumerConfig = Map.of(
+                "bootstrap.servers",
+                arguments[1],
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "earliest");
         try (var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
-                var consumer = new KafkaConsumer<>(consumerConfig, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+                var consumer =
+                        new KafkaConsumer<>(consumerConfig, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             consumer.assign(List.of(new TopicPartition("decisions", 0)));
             new Walkthrough(producer, consumer).runSteps();
         }
     }
 
     private static void createTopics(Map<String, Object> config) throws ExecutionException, InterruptedException {
-        Map<String, String> ruleConfig =
-                Map.of("message.timestamp.type", "LogAppendTime", "cleanup.policy", "compact", "min.compaction.lag.ms", "604800000");
+        Map<String, String> ruleConfig = Map.of(
+                "message.timestamp.type",
+                "LogAppendTime",
+                "cleanup.policy",
+                "compact",
+                "min.compaction.lag.ms",
+                "604800000");
         try (Admin admin = Admin.create(config)) {
             admin.createTopics(List.of(
                             new NewTopic("rules", 1, (short) 1).configs(ruleConfig),
@@ -93,11 +104,15 @@ public final class Walkthrough {
     private void sendPayment(String cardId, String amount, String country, Instant time, String expectedOutcome)
             throws ExecutionException, InterruptedException {
         var payment = new Payment(UUID.randomUUID(), cardId, new BigDecimal(amount), country, time);
-        producer.send(new ProducerRecord<>("payments", cardId, new String(ScoringJob.PAYMENT_FORMAT.toBytes(payment), UTF_8))).get();
+        producer.send(new ProducerRecord<>(
+                        "payments", cardId, new String(ScoringJob.PAYMENT_FORMAT.toBytes(payment), UTF_8)))
+                .get();
         Decision decision = waitForDecision();
-        System.out.printf("  %s pays %s in %s: risk %.2f, %s%n", cardId, amount, country, decision.risk(), decision.outcome());
+        System.out.printf(
+                "  %s pays %s in %s: risk %.2f, %s%n", cardId, amount, country, decision.risk(), decision.outcome());
         if (!decision.payment().equals(payment) || !decision.outcome().equals(expectedOutcome)) {
-            throw new IllegalStateException("Got %s, expected outcome=%s for %s".formatted(decision, expectedOutcome, payment));
+            throw new IllegalStateException(
+                    "Got %s, expected outcome=%s for %s".formatted(decision, expectedOutcome, payment));
         }
     }
 

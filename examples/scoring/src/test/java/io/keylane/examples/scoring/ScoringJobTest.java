@@ -15,13 +15,20 @@ class ScoringJobTest {
     void decidesWithRulesOfEachPaymentsTimeAfterCrash() throws IOException {
         HttpServer model = ModelServer.startServer(0);
         try {
-            String modelUrl = "http://127.0.0.1:%d/".formatted(model.getAddress().getPort());
-            JobHarness harness = JobHarness.builder(new ScoringJob(), "kafka:9092", modelUrl, "blocklist.jsonl", "archive").start();
+            String modelUrl =
+                    "http://127.0.0.1:%d/".formatted(model.getAddress().getPort());
+            JobHarness harness = JobHarness.builder(
+                            new ScoringJob(), "kafka:9092", modelUrl, "blocklist.jsonl", "archive")
+                    .start();
             harness.updateBroadcast("rules", 1000, "high-risk", new Rule(BigDecimal.ZERO, 0.5));
             harness.updateBroadcast("blocklist", 3000, "alice", new BlockedCard("alice", "stolen"));
 
             harness.addRecords(
-                    "payments", createPayment("DE", 1000), createPayment("BR", 1000), createPayment("JP", 999), createPayment("DE", 3000));
+                    "payments",
+                    createPayment("DE", 1000),
+                    createPayment("BR", 1000),
+                    createPayment("JP", 999),
+                    createPayment("DE", 3000));
             harness.crashAndRestore();
 
             assertThat(harness.getOutput(0, Decision.class))

@@ -35,8 +35,10 @@ public record DecisionCheck(Topics topics, Path archiveDirectory, Violations vio
     }
 
     /** Each card's decisions must be equal, and in the same order. */
-    static void compareDecisions(String destination, List<Decision> expected, List<Decision> actual, Violations violations) {
-        Comparator<Decision> byCard = Comparator.comparing(decision -> decision.request().card());
+    static void compareDecisions(
+            String destination, List<Decision> expected, List<Decision> actual, Violations violations) {
+        Comparator<Decision> byCard =
+                Comparator.comparing(decision -> decision.request().card());
         List<Decision> sortedExpected = expected.stream().sorted(byCard).toList();
         List<Decision> sortedActual = actual.stream().sorted(byCard).toList();
         for (int index = 0; index < Math.max(expected.size(), actual.size()); index++) {
@@ -46,7 +48,8 @@ public record DecisionCheck(Topics topics, Path archiveDirectory, Violations vio
                 violations.addViolation(
                         Promise.P1,
                         "the %d decisions in %s differ from the %d of a replay, first in %s, expected %s"
-                                .formatted(actual.size(), destination, expected.size(), actualDecision, expectedDecision));
+                                .formatted(
+                                        actual.size(), destination, expected.size(), actualDecision, expectedDecision));
                 return;
             }
         }
@@ -57,7 +60,8 @@ public record DecisionCheck(Topics topics, Path archiveDirectory, Violations vio
         new RuleTopics(topics).scanTopic(RuledFraudJob.RULES, history::addRecord);
         List<Decision> decisions = new ArrayList<>();
         new RuleTopics(topics).scanTopic(RuledFraudJob.REQUESTS, record -> {
-            Request request = RuledFraudJob.REQUEST_FORMAT.fromBytes(Objects.requireNonNull(record.value()).getBytes(UTF_8));
+            Request request = RuledFraudJob.REQUEST_FORMAT.fromBytes(
+                    Objects.requireNonNull(record.value()).getBytes(UTF_8));
             decisions.add(new Decision(
                     request,
                     history.findValue(request.ruleKey(), request.timeMillis()),
@@ -66,7 +70,8 @@ public record DecisionCheck(Topics topics, Path archiveDirectory, Violations vio
         return decisions;
     }
 
-    private static List<Decision> waitForDecisions(int expectedCount, Callable<List<Decision>> reader) throws Exception {
+    private static List<Decision> waitForDecisions(int expectedCount, Callable<List<Decision>> reader)
+            throws Exception {
         long deadlineNanos = System.nanoTime() + OUTPUT_TIMEOUT.toNanos();
         List<Decision> decisions = reader.call();
         while (decisions.size() < expectedCount && System.nanoTime() - deadlineNanos < 0) {
@@ -79,14 +84,18 @@ public record DecisionCheck(Topics topics, Path archiveDirectory, Violations vio
     private List<Decision> readTopic() throws ExecutionException, InterruptedException {
         List<Decision> decisions = new ArrayList<>();
         new RuleTopics(topics)
-                .scanTopic(RuledFraudJob.DECISIONS, record -> decisions.add(parseDecision(Objects.requireNonNull(record.value()))));
+                .scanTopic(
+                        RuledFraudJob.DECISIONS,
+                        record -> decisions.add(parseDecision(Objects.requireNonNull(record.value()))));
         return decisions;
     }
 
     private List<Decision> readFiles() throws IOException {
         List<Decision> decisions = new ArrayList<>();
         try (Stream<Path> files = Files.list(archiveDirectory)) {
-            for (Path file : files.filter(path -> path.toString().endsWith(".jsonl")).sorted().toList()) {
+            for (Path file : files.filter(path -> path.toString().endsWith(".jsonl"))
+                    .sorted()
+                    .toList()) {
                 Files.readAllLines(file).forEach(line -> decisions.add(parseDecision(line)));
             }
         }

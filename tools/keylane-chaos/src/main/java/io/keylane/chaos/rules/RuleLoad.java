@@ -36,11 +36,13 @@ public final class RuleLoad {
         task = new RepeatingTask("rule-load", PAUSE, this::sendRecords);
     }
 
-    public static void createTopics(Topics topics, boolean usesTransactions) throws ExecutionException, InterruptedException {
+    public static void createTopics(Topics topics, boolean usesTransactions)
+            throws ExecutionException, InterruptedException {
         var ruleTopics = new RuleTopics(topics);
         ruleTopics.createTopic(RuledFraudJob.RULES, PARTITION_COUNT, RuleTopics.RULE_CONFIG);
         ruleTopics.createTopic(RuledFraudJob.REQUESTS, PARTITION_COUNT, Map.of());
-        ruleTopics.createTopic(RuledFraudJob.DECISIONS, PARTITION_COUNT, usesTransactions ? Map.of() : TopicAdmin.OUTPUT_CONFIG);
+        ruleTopics.createTopic(
+                RuledFraudJob.DECISIONS, PARTITION_COUNT, usesTransactions ? Map.of() : TopicAdmin.OUTPUT_CONFIG);
     }
 
     /** Returns when Kafka has answered all records. */
@@ -51,18 +53,24 @@ public final class RuleLoad {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The replay reads what the topics hold.
     private void sendRecords() {
-        String value = switch (random.nextInt(20)) {
-            case 0 -> null;
-            case 1 -> "invalid";
-            default -> Integer.toString(random.nextInt(1_000_000));
-        };
+        String value =
+                switch (random.nextInt(20)) {
+                    case 0 -> null;
+                    case 1 -> "invalid";
+                    default -> Integer.toString(random.nextInt(1_000_000));
+                };
         producer.send(topics.createRecord(RuledFraudJob.RULES, selectRuleKey(), value));
         for (int count = 0; count < REQUESTS_PER_RULE; count++) {
             long leadMillis = random.nextInt(200) == 0 ? random.nextLong(-10_000, 1000) : 0;
             var request = new Request(
-                    requestCount++, "card-" + random.nextInt(CARD_COUNT), selectRuleKey(), System.currentTimeMillis() + leadMillis);
+                    requestCount++,
+                    "card-" + random.nextInt(CARD_COUNT),
+                    selectRuleKey(),
+                    System.currentTimeMillis() + leadMillis);
             producer.send(topics.createRecord(
-                    RuledFraudJob.REQUESTS, request.card(), new String(RuledFraudJob.REQUEST_FORMAT.toBytes(request), UTF_8)));
+                    RuledFraudJob.REQUESTS,
+                    request.card(),
+                    new String(RuledFraudJob.REQUEST_FORMAT.toBytes(request), UTF_8)));
         }
     }
 

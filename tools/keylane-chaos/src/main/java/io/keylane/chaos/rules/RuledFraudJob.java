@@ -56,14 +56,18 @@ public final class RuledFraudJob implements Job {
         KafkaCluster kafka = options.createKafkaCluster();
         String prefix = options.getTopicPrefix();
         BroadcastState<String, Long> rules = graph.broadcast(
-                RULES, KafkaBroadcastSource.create(kafka, prefix + RULES, Serializers.STRING, JsonFormat.forClass(Long.class)));
+                RULES,
+                KafkaBroadcastSource.create(
+                        kafka, prefix + RULES, Serializers.STRING, JsonFormat.forClass(Long.class)));
         DataStream<Decision> decisions = graph.readFrom(
-                        REQUESTS, KafkaSource.builder(kafka, prefix + REQUESTS).build().decodeValues(REQUEST_FORMAT))
+                        REQUESTS,
+                        KafkaSource.builder(kafka, prefix + REQUESTS).build().decodeValues(REQUEST_FORMAT))
                 .keyBy(Request::card, Serializers.STRING, Serializers.forRecord(Request.class))
                 .process("decision", new DecisionFunction(rules));
         decisions.writeTo(KafkaSink.create(
                 kafka, prefix + DECISIONS, decision -> decision.request().card(), Serializers.STRING, DECISION_FORMAT));
-        decisions.writeTo(JsonLinesSink.create(Path.of(arguments.get(0)), DECISION_FORMAT).withRolling(1 << 20, Duration.ofSeconds(2)));
+        decisions.writeTo(JsonLinesSink.create(Path.of(arguments.get(0)), DECISION_FORMAT)
+                .withRolling(1 << 20, Duration.ofSeconds(2)));
     }
 
     @Override
@@ -71,7 +75,8 @@ public final class RuledFraudJob implements Job {
         return fraudJob.selectSharedArguments(arguments.subList(1, arguments.size()));
     }
 
-    private record DecisionFunction(BroadcastState<String, Long> rules) implements KeyedFunction<String, Request, Decision> {
+    private record DecisionFunction(BroadcastState<String, Long> rules)
+            implements KeyedFunction<String, Request, Decision> {
         @Override
         public List<State<?>> getStates() {
             return List.of();
@@ -81,7 +86,8 @@ public final class RuledFraudJob implements Job {
         public Callback<Decision> processRecord(String card, Request request, StateReader reader) {
             var rule = reader.read(rules, request.ruleKey(), request.timeMillis());
             var allRules = reader.readAll(rules, request.timeMillis());
-            return context -> context.emit(new Decision(request, rule.get(), allRules.get().toString()));
+            return context -> context.emit(
+                    new Decision(request, rule.get(), allRules.get().toString()));
         }
     }
 }

@@ -23,7 +23,8 @@ class DecisionCheckTest {
         assertThat(isAccepted(FIRST, SECOND)).isFalse();
         assertThat(isAccepted(FIRST, SECOND, OTHER_CARD, OTHER_CARD)).isFalse();
         assertThat(isAccepted(SECOND, FIRST, OTHER_CARD)).isFalse();
-        assertThat(isAccepted(FIRST, new Decision(SECOND.request(), 2L, ""), OTHER_CARD)).isFalse();
+        assertThat(isAccepted(FIRST, new Decision(SECOND.request(), 2L, ""), OTHER_CARD))
+                .isFalse();
     }
 
     private static boolean isAccepted(Decision... actual) {
