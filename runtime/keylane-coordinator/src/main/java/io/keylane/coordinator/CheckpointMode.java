@@ -4,19 +4,13 @@ import io.keylane.coordinator.state.Attempt;
 
 /** Whether a checkpoint waits for all workers. */
 public enum CheckpointMode {
-    ALIGNED(false),
-    ELASTIC(true),
+    ALIGNED,
+    ELASTIC,
     /**
-     * Elastic checkpoints keep a slow worker from delaying the output of the others. They are off, because they have not passed all fault
-     * tests, and because an export after a crash then needs a worker. Turn them on when the checks of journal/elastic-checkpoints.md pass.
+     * Elastic, except while all workers have a backlog. The windows are then full of records whose cost is unknown, and a rollback can
+     * remove a burst of expensive ones only if no checkpoint has logged them; see journal/elastic-by-default.md.
      */
-    AUTO(false);
-
-    private final boolean permitsElasticAttempts;
-
-    CheckpointMode(boolean permitsElasticAttempts) {
-        this.permitsElasticAttempts = permitsElasticAttempts;
-    }
+    AUTO;
 
     static CheckpointMode parseMode(String text) {
         return switch (text) {
@@ -29,7 +23,7 @@ public enum CheckpointMode {
 
     /** The order of records whose keys have moved to added partitions depends on common epochs. */
     public boolean isElastic(Attempt attempt) {
-        return permitsElasticAttempts
+        return this != ALIGNED
                 && attempt.workers().size() > 1
                 && attempt.formerPartitionCounts().isEmpty();
     }

@@ -17,11 +17,12 @@ public final class CoordinatorConfiguration {
             "The time between two checkpoints. Output becomes visible once per checkpoint. With auto, 30 to"
                     + " 100 ms: shorter while checkpoints take longer, for a p99 latency of 250 ms.",
             SettingParsers.createOptionalParser("auto", SettingParsers.createDurationParser("5ms", "10m")));
+    /** auto keeps a slow worker from delaying the others. Make it the default when it has passed the checks of journal/elastic-by-default.md. */
     public static final Setting<CheckpointMode> CHECKPOINT_MODE = new Setting<>(
             "checkpoint.mode",
-            "auto",
-            "With aligned, which auto selects, each checkpoint waits for all workers. With elastic, which is experimental,"
-                    + " each worker commits by itself. A change applies from the next attempt.",
+            "aligned",
+            "With aligned, each checkpoint waits for all workers. With elastic, each worker commits by itself."
+                    + " auto is elastic unless all workers have a backlog. A change applies from the next attempt.",
             CheckpointMode::parseMode);
     public static final Setting<Duration> CHECKPOINT_TIMEOUT = new Setting<>(
             "checkpoint.timeout",

@@ -221,7 +221,8 @@ final class ScriptedWorker implements MessageHandler {
                 new StreamPosition(Math.min(publishedEpoch, lastOutputEpoch), lastOutputEpoch),
                 "",
                 drainedEpoch < triggeredEpoch,
-                alignments);
+                alignments,
+                true);
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {

@@ -154,7 +154,7 @@ final class EntryReader {
             SentBatch batch = findBatch(readId);
             int position = getPosition(readId);
             if (batch != null && batch.nodeIds[position] >= 0) {
-                table.completeWithoutSlot(batch.nodeIds[position], batch.startNanos, arrivalNanos);
+                table.completeWithoutSlot(batch.nodeIds[position], batch.computeLatencyNanos(arrivalNanos), arrivalNanos);
             } else {
                 Read read = completeRequest(findRequestId(readId), arrivalNanos);
                 if (read == null) {
@@ -177,7 +177,7 @@ final class EntryReader {
 
     private static void countAnswers(@Nullable SentBatch batch, int answerCount, long arrivalNanos) {
         if (batch != null) {
-            batch.client.completeReads(answerCount, arrivalNanos - batch.startNanos);
+            batch.client.completeReads(answerCount, batch.computeLatencyNanos(arrivalNanos));
         }
     }
 

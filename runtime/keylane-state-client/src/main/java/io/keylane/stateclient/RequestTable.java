@@ -133,8 +133,8 @@ final class RequestTable<T> {
         return selector.selectFirstNode(shard, nowNanos);
     }
 
-    void completeWithoutSlot(int nodeId, long startNanos, long nowNanos) {
-        recordFirstAnswer(nodeId, nowNanos - startNanos, false, nowNanos);
+    void completeWithoutSlot(int nodeId, long latencyNanos, long nowNanos) {
+        recordFirstAnswer(nodeId, latencyNanos, false, nowNanos);
         countCompletion(0);
     }
 

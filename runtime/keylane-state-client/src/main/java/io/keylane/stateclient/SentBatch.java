@@ -36,6 +36,11 @@ final class SentBatch {
         openCount = readCount;
     }
 
+    /** A full request is sent before the flush that sets {@code startNanos}, so its response can arrive earlier. */
+    long computeLatencyNanos(long arrivalNanos) {
+        return Math.max(0, arrivalNanos - startNanos);
+    }
+
     int getShard(int position) {
         return reads.getShard(firstIndex + position);
     }

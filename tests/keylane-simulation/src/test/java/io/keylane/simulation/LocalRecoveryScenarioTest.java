@@ -187,6 +187,7 @@ class LocalRecoveryScenarioTest extends Scenario {
                 directive.triggeredEpoch(),
                 directive.workerLeads(),
                 directive.isReplaying(),
-                directive.keepsTasks());
+                directive.keepsTasks(),
+                directive.holdsReplay());
     }
 }

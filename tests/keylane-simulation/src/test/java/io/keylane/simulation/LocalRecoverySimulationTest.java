@@ -20,4 +20,9 @@ class LocalRecoverySimulationTest {
 
         assertThat(moveCount).as("moves of a lane").hasPositiveValue();
     }
+
+    @Test
+    void keepsPromisesInAutoMode() {
+        Seeds.runSeeds(SEED_COUNT / 2, RandomRun::runAutoModeSeed);
+    }
 }

@@ -1,5 +1,10 @@
 package io.keylane.simulation;
 
+import io.keylane.stateclient.ClientSettings;
+import java.util.Map;
+import io.keylane.transfer.editor.StateEditor;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.protocol.PinnedCheckpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,6 +111,58 @@ class LoggedRecordScenarioTest {
         cluster.simulation.runUntil(pin::isDone, Duration.ofSeconds(1));
 
         assertThatThrownBy(pin::join).hasMessageContaining("keylane skip input 0 2");
+    }
+
+    @Test
+    void pinsStoredStateForKeyQueryAndKeepsLog() {
+        logPoisonRecord();
+
+        CompletableFuture<PinnedCheckpoint> pin = cluster.getLeader().pinCheckpoint(null, true);
+        cluster.simulation.runUntil(pin::isDone, Duration.ofSeconds(1));
+
+        assertThat(pin.join().checkpoint()).isEqualTo(cluster.getJobRecord().getCompleted());
+        assertThat(cluster.getJobRecord().recoveryPoint().vector()).isNull();
+        skipPoisonRecord();
+    }
+
+    @Test
+    void stopsWithFailingRecordAndReplaysAfterRestart() {
+        logPoisonRecord();
+
+        CompletableFuture<?> stop = cluster.getLeader().stopJob(null);
+        cluster.simulation.runUntil(stop::isDone, Duration.ofSeconds(1));
+
+        assertThat(stop).isCompleted();
+        assertThatThrownBy(cluster.getLeader().pinCheckpoint(null)::join).hasMessageContaining("no consistent state");
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.startWorker("worker-1", SETTINGS);
+        cluster.runUntil(() -> cluster.getJobRecord().lifecycle().failure() != null);
+        skipPoisonRecord();
+    }
+
+    @Test
+    void commitsEditAndKeepsLog() {
+        logPoisonRecord();
+        SimulatedNode node = cluster.simulation.startNode("editor");
+        var editor = new StateEditor(node, CustomJobCluster.COORDINATORS, cluster.getName(), null, ClientSettings.DEFAULT);
+
+        CompletableFuture<?> edit = CompletableFuture.supplyAsync(editor::startEdit, node.getMainLoop())
+                .thenCompose(grant -> grant)
+                .thenCompose(grant -> editor.writeEpoch(Map.of(), ""))
+                .thenCompose(commit -> editor.finishEdit(new long[0]));
+        cluster.simulation.runUntil(edit::isDone, Duration.ofSeconds(2));
+
+        assertThat(edit).isCompleted();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        skipPoisonRecord();
+    }
+
+    private void skipPoisonRecord() {
+        CompletableFuture<SkippedRecord> response = cluster.getLeader().skipRecord(null, "input", 0, 2);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(response).isCompleted();
+        assertThat(getOutput()).containsExactly("first", "before", "after");
     }
 
     private void logPoisonRecord() {

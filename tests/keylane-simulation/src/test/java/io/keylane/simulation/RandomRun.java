@@ -1,5 +1,6 @@
 package io.keylane.simulation;
 
+import io.keylane.coordinator.CheckpointMode;
 import static io.keylane.engine.model.Choices.chooseOne;
 
 import io.keylane.engine.worker.WorkerSettings;
@@ -55,6 +56,8 @@ public final class RandomRun {
         LOG_LOSS,
         STALLED_DISKS,
         ELASTIC_CHECKPOINTS,
+        /** Replaces the mode of {@link #ELASTIC_CHECKPOINTS}. */
+        AUTO_MODE,
         LOCAL_RECOVERY,
         /** Map ranges, search rounds before an erasure and, in some elastic runs, a replay by a tool. */
         EXTENDED_OPERATIONS
@@ -95,6 +98,11 @@ public final class RandomRun {
                 seed,
                 selectOptions(
                         seed % 16, Option.ELASTIC_CHECKPOINTS, Option.LOCAL_RECOVERY, Option.EXTENDED_OPERATIONS));
+    }
+
+    /** Like {@link #runLocalRecoverySeed}, with {@code checkpoint.mode=auto}. */
+    public static TestCluster runAutoModeSeed(long seed) {
+        return runCluster(seed, selectOptions(seed % 16, Option.ELASTIC_CHECKPOINTS, Option.AUTO_MODE, Option.LOCAL_RECOVERY, Option.EXTENDED_OPERATIONS));
     }
 
     /** Runs with {@link Option#EXTENDED_OPERATIONS}. Two seeds in three have elastic checkpoints. */
@@ -147,6 +155,9 @@ public final class RandomRun {
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
         ClusterConfiguration configuration =
                 isElastic ? createElasticConfiguration(random) : ClusterConfiguration.createRandom(random);
+        if (options.contains(Option.AUTO_MODE)) {
+            configuration = configuration.withCheckpointMode(CheckpointMode.AUTO);
+        }
         if (isExtended) {
             configuration = configuration.withProgram(configuration.program().withMapRanges());
         }

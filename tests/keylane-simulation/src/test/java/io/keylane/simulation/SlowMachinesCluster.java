@@ -59,6 +59,10 @@ final class SlowMachinesCluster {
 
     /** Returns after the first checkpoint. Five tasks share one partition and two threads. */
     SlowMachinesCluster(long seed, CheckpointMode mode, int workerCount, int tasksPerWorker, int eventsPerSecond) {
+        this(seed, mode, Duration.ofMillis(100), workerCount, tasksPerWorker, eventsPerSecond);
+    }
+
+    SlowMachinesCluster(long seed, CheckpointMode mode, Duration interval, int workerCount, int tasksPerWorker, int eventsPerSecond) {
         this.eventsPerSecond = eventsPerSecond;
         simulation = new SimulatedCluster(seed);
         random = simulation.createRandom();
@@ -67,7 +71,7 @@ final class SlowMachinesCluster {
                 CustomJobCluster.COORDINATORS.stream().map(NodeEndpoint::name).toList();
         log = new SimulatedLog(simulation, coordinatorNames);
         var checkpoints =
-                new CoordinatorSettings.Checkpoints(Duration.ofMillis(100), Duration.ofSeconds(5), 8, false, mode);
+                new CoordinatorSettings.Checkpoints(interval, Duration.ofSeconds(5), 8, false, mode);
         var settings = new CoordinatorSettings(
                 workerCount * tasksPerWorker, workerCount, 6, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
         coordinatorNames.forEach(name -> log.startCoordinator(simulation.startNode(name), settings));
@@ -119,6 +123,15 @@ final class SlowMachinesCluster {
             eventCount += input.getEndOffset(position.partition()) - position.offset();
         }
         return 1000 * eventCount / eventsPerSecond;
+    }
+
+    /** Likewise for the median partition. */
+    long computeMedianUncommittedMillis() {
+        long[] eventCounts = getJobRecord().recoveryPoint().positions().stream()
+                .mapToLong(position -> input.getEndOffset(position.partition()) - position.offset())
+                .sorted()
+                .toArray();
+        return 1000 * eventCounts[eventCounts.length / 2] * eventCounts.length / eventsPerSecond;
     }
 
     private void startStorageNode() {

@@ -1,5 +1,8 @@
 package io.keylane.simulation;
 
+import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import io.keylane.protocol.testing.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CheckpointMode;
@@ -53,6 +56,27 @@ class SlowMachinesScenarioTest {
         });
 
         assertThat(unreadCounts.getMax()).as("unread records of another worker").isLessThan(partitionRate / 20);
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
+    /** One worker needs 25 intervals from a trigger to the notice of its commit, and may have only 16 open epochs. */
+    @Test
+    void delaysNoOtherPartitionWhileOneWorkerCommitsSlowly() {
+        var cluster = new SlowMachinesCluster(1, CheckpointMode.ELASTIC, Duration.ofMillis(30), 4, 1, 1000);
+        SimulatedNetwork network = cluster.simulation.getNetwork();
+        network.addInterceptor((senderName, receiverName, message) -> {
+            if (!receiverName.equals("worker-00") || !(message instanceof WorkerDirective)) {
+                return message;
+            }
+            cluster.simulation.schedule(
+                    Duration.ofMillis(750).toNanos(), () -> network.deliverMessage(senderName, receiverName, message));
+            return null;
+        });
+        var uncommittedMillis = new LongSummaryStatistics();
+
+        cluster.runWithInput(Duration.ofSeconds(10), () -> uncommittedMillis.accept(cluster.computeMedianUncommittedMillis()));
+
+        assertThat(uncommittedMillis.getMax()).isLessThan(200);
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
     }
 

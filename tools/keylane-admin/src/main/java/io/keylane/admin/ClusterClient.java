@@ -214,8 +214,11 @@ public final class ClusterClient {
         callLeader(leader -> client.sendRequest("POST", leader.target(), "/jobs/delete", jobParameters));
     }
 
-    public PinnedCheckpoint pinCheckpoint() {
-        return callLeader(leader -> client.postJson(leader.target(), "/pins", jobParameters, PinnedCheckpoint.class));
+    /** With {@code acceptsBlockedReplay}, the state may lack logged records, if one of them fails the job. */
+    public PinnedCheckpoint pinCheckpoint(boolean acceptsBlockedReplay) {
+        Map<String, String> parameters = new HashMap<>(jobParameters);
+        parameters.put("accepts_blocked_replay", Boolean.toString(acceptsBlockedReplay));
+        return callLeader(leader -> client.postJson(leader.target(), "/pins", parameters, PinnedCheckpoint.class));
     }
 
     public void renewPin(CheckpointId checkpoint) {

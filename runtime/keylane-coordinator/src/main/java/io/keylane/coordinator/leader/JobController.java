@@ -1,5 +1,7 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.protocol.StreamPosition;
+import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.leader.backup.JobBackups;
 import io.keylane.coordinator.leader.backup.LogLossDetector;
@@ -269,6 +271,7 @@ final class JobController {
         if (job != null) {
             departedWorkers.forEach(session -> incidents.recordDeparture(session, job));
             scheduler.exclusions.updateExclusions(job, getTracker(job));
+            pins.refuseRequests(job, !workers.getAdmitted().isEmpty());
         }
         long revision = job == null ? 0 : job.revision();
         if (revision != proposedRevision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal())) {
@@ -282,31 +285,10 @@ final class JobController {
         if (job == null) {
             return;
         }
-        if (!job.recoveryPoint().isAligned()
-                && pins.hasRequest()
-                && (job.lifecycle().needsNewWorker() || workers.getAdmitted().isEmpty())) {
-            pins.failRequests(new IllegalArgumentException(
-                    ("job='%s' has ended at an unaligned checkpoint, so its stored state lacks logged records."
-                                    + " Start a worker of the same job version, and repeat the command")
-                            .formatted(jobName)));
-        }
-        refusePinsIfReplayFails(job);
         if (job.lifecycle().isActive()) {
             triggerCheckpoint(job);
         } else if (!(job.lifecycle() instanceof Lifecycle.BackingOff) && !needsRenewedStop(job)) {
             answerRequests(job);
-        }
-    }
-
-    private void refusePinsIfReplayFails(JobRecord job) {
-        if (job.lifecycle() instanceof Lifecycle.BackingOff backoff
-                && backoff.failure().partition() >= 0
-                && job.isReplaying()
-                && pins.hasRequest()) {
-            pins.failRequests(new IllegalArgumentException(
-                    ("job='%s' has no consistent state, because a record that its checkpoint has logged fails."
-                                    + " Start a corrected version or run '%s', and repeat the command")
-                            .formatted(jobName, backoff.failure().formatSkipCommand())));
         }
     }
 
@@ -359,6 +341,7 @@ final class JobController {
                         () -> edits.hasEditor() ? null : skips.planSkip(job),
                         () -> needsRenewedStop(job) ? planRenewedStop(job) : null,
                         () -> edits.planEdit(job, checkpoints),
+                        () -> planStopOfBlockedReplay(job, checkpoints),
                         () -> edits.isHoldingAttempt(job)
                                         || (job.lifecycle() instanceof Lifecycle.StoppedForImport
                                                 && isImportRequested.getAsBoolean())
@@ -422,11 +405,8 @@ final class JobController {
         boolean isPublished = isStopRequested() && checkpoints.isStopPublished(job);
         if (isPublished || (stopRequests.hasRequest() && isFinishedWithLostWorker(job))) {
 
-            return new HaltJob(
-                    stopRequests.isOnlyForImport()
-                            ? new Lifecycle.StoppedForImport()
-                            : new Lifecycle.StoppedByRequest(scheduler.listFormerWorkers(job)),
-                    List.of(),
+            return createStop(
+                    job,
                     isPublished
                             ? checkpoints.getStreamPositions()
                             : job.recoveryPoint().streams());
@@ -440,6 +420,27 @@ final class JobController {
         }
         List<StoredCheckpoint> declined = checkpoints.declineTimedOut(job);
         return declined.isEmpty() ? null : new DeclineCheckpoints(declined);
+    }
+
+    /** No last checkpoint can complete, so the job stops with its logged records, once its output is published. */
+    private @Nullable Change planStopOfBlockedReplay(JobRecord job, CheckpointTracker checkpoints) {
+        boolean isDue = job.lifecycle() instanceof Lifecycle.BackingOff
+                && job.isReplayBlocked()
+                && !edits.hasEditor()
+                && (stopRequests.hasRequest() || workers.isReplayToolRunning(job))
+                && job.recoveryPoint()
+                        .listPendingOutputEpochs(checkpoints.getPublishedEpoch(job))
+                        .isEmpty();
+        return isDue ? createStop(job, job.recoveryPoint().streams()) : null;
+    }
+
+    private HaltJob createStop(JobRecord job, List<StreamPosition> streams) {
+        return new HaltJob(
+                stopRequests.isOnlyForImport()
+                        ? new Lifecycle.StoppedForImport()
+                        : new Lifecycle.StoppedByRequest(scheduler.listFormerWorkers(job)),
+                List.of(),
+                streams);
     }
 
     /** Returns whether a stop cannot get a last checkpoint, and needs none because all output is published. */
@@ -460,7 +461,7 @@ final class JobController {
             if (intervalAction != null) {
                 intervalAction.cancel();
             }
-            scheduledIntervalNanos = interval.getNanos();
+            scheduledIntervalNanos = getTracker(job).limitTriggerRate(job, interval.getNanos());
             intervalAction = context.environment.getMainLoop().schedule(scheduledIntervalNanos, this::update);
         }
     }
@@ -469,6 +470,8 @@ final class JobController {
     private boolean needsAlignedCheckpoint(JobRecord job) {
         return isEnding(job)
                 || idleInput.isIdle()
+                || (context.settings.checkpoints().mode() == CheckpointMode.AUTO
+                        && getTracker(job).hasUniformBacklog(job))
                 || pins.hasRequest()
                 || edits.hasEditor()
                 || isImportRequested.getAsBoolean()

@@ -350,9 +350,14 @@ public final class Leader implements MessageHandler {
 
     /** Pins the next checkpoint, or the last completed one if the job completes none. */
     public CompletableFuture<PinnedCheckpoint> pinCheckpoint(@Nullable String jobName) {
+        return pinCheckpoint(jobName, false);
+    }
+
+    /** With {@code acceptsBlockedReplay}, the state may lack logged records, if one of them fails the job. */
+    public CompletableFuture<PinnedCheckpoint> pinCheckpoint(@Nullable String jobName, boolean acceptsBlockedReplay) {
         CompletableFuture<PinnedCheckpoint> request = new CompletableFuture<>();
         JobController controller = controllers.requireController(jobName);
-        controller.pins.addRequest(request);
+        controller.pins.addRequest(request, acceptsBlockedReplay);
         controller.update();
         return request;
     }

@@ -280,7 +280,7 @@ public sealed interface Change {
     record StartEdit(long editorId, List<StoredCheckpoint> declined) implements JobUpdate {
         @Override
         public boolean advancesJob(JobRecord job) {
-            return job.recoveryPoint().isAligned();
+            return job.isEditable();
         }
 
         @Override

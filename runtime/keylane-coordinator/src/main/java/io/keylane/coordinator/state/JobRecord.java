@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.protocol.Failure;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochVector;
@@ -186,6 +187,32 @@ public record JobRecord(
         return recoveryPoint.findLoggedVector() != null
                 && !attempt.isContinuation()
                 && (recoveryPoint.replay() != null || !hasAttemptCompletedCheckpoint());
+    }
+
+    /**
+     * Returns whether the attempt first commits an empty step of its replay, because a record may fail that. All shards then have one
+     * epoch, at which they can be pinned and edited.
+     */
+    public boolean isReplayHeld() {
+        return isReplaying() && recoveryPoint.vector() != null && hasRecordFailure();
+    }
+
+    /** Returns whether a logged record has failed the replay after one of its steps, and no attempt runs. */
+    public boolean isReplayBlocked() {
+        return isReplaying()
+                && recoveryPoint.vector() == null
+                && (lifecycle() instanceof Lifecycle.Stopped
+                        || (lifecycle() instanceof Lifecycle.BackingOff && hasRecordFailure()));
+    }
+
+    /** Returns whether all shards have one epoch, and no logged record that a worker could apply is pending. */
+    public boolean isEditable() {
+        return recoveryPoint.isAligned() || isReplayBlocked();
+    }
+
+    private boolean hasRecordFailure() {
+        Failure failure = lifecycle().failure();
+        return failure != null && failure.partition() >= 0;
     }
 
     /** Returns what the history adds to the epochs of the attempt. */

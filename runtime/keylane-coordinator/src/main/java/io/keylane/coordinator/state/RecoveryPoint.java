@@ -236,7 +236,7 @@ public record RecoveryPoint(
                 getLastOutputEpoch(),
                 null,
                 epochOffset,
-                null,
+                replay,
                 0);
         return commit.maxWatermark() == null
                 ? committed

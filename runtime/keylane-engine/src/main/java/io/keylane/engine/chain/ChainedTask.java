@@ -1,5 +1,6 @@
 package io.keylane.engine.chain;
 
+import io.keylane.engine.task.SourceState;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.flow.PendingBytes;
@@ -114,6 +115,11 @@ final class ChainedTask implements TaskInput {
     @Override
     public long getTotalLoad() {
         return fragments.stream().mapToLong(Task::getTotalLoad).sum();
+    }
+
+    @Override
+    public SourceState getSourceState() {
+        return fragments.isEmpty() ? SourceState.BACKLOG : fragments.get(0).getSourceState();
     }
 
     @Override

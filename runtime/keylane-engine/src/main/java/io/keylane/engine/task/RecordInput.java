@@ -145,6 +145,10 @@ final class RecordInput {
         return polling.mayHaveRecords();
     }
 
+    SourceState getSourceState() {
+        return polling.getState();
+    }
+
     boolean hasWaitingInput() {
         return !exchangeInput.isEmpty() || polling.mayHaveRecords();
     }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class SourcePolling {
     private static final int MAX_RECORDS_PER_POLL = 128;
 
+    /** A source that has not run empty for this long has a backlog. */
+    private static final long BACKLOG_NANOS = 500_000_000;
+
     private final EventLoop loop;
     private final long batchDelayNanos;
     private final SourceDriver sources;
@@ -43,6 +46,11 @@ final class SourcePolling {
 
     /** The flow that was polled last, and to which the router's chunks belong. */
     private int flowIndex;
+
+    /** By readable flow, the time from which it has a backlog unless it runs empty. */
+    private final long[] backlogDeadlinesByFlow;
+
+    private volatile SourceState state = SourceState.NO_SOURCE;
 
     private long nextPollNanos;
 
@@ -71,12 +79,15 @@ final class SourcePolling {
         this.flows = flows;
         creditBytesByFlow = new long[flows.getSourceFlowCount()];
         Arrays.fill(creditBytesByFlow, limits.outputCreditBytes());
+        backlogDeadlinesByFlow = new long[flows.getFlowCount()];
     }
 
     /** {@code onRecords} runs when a source that had run empty may have records again. */
     void openReaders(Runnable onRecords) {
         nextPollNanos = loop.getNanos();
+        Arrays.fill(backlogDeadlinesByFlow, nextPollNanos);
         sources.addFlows(readableFlows);
+        state = readableFlows.isEmpty() ? SourceState.NO_SOURCE : SourceState.BACKLOG;
         sources.openReaders(loop, () -> loop.execute(() -> handleWakeUp(onRecords)));
     }
 
@@ -124,7 +135,17 @@ final class SourcePolling {
         return (int) (sources.getRecordCount() - oldRecordCount);
     }
 
+    /** Returns the state at the last barrier. Any thread may call it. */
+    SourceState getState() {
+        return state;
+    }
+
     void emitOutput(boolean closesEpoch) {
+        if (closesEpoch && state != SourceState.NO_SOURCE) {
+            boolean hasBacklog =
+                    readableFlows.stream().anyMatch(index -> loop.getNanos() - backlogDeadlinesByFlow[index] >= 0);
+            state = hasBacklog ? SourceState.BACKLOG : SourceState.CAUGHT_UP;
+        }
         if (closesEpoch && sourceFragment != null) {
             closedEpochRoutedBytes.addLast(sourceFragment.getRoutedBytes());
         }
@@ -164,6 +185,11 @@ final class SourcePolling {
         if (delayNanos > 0) {
             loop.schedule(delayNanos, () -> handleWakeUp(onRecords));
         } else {
+            for (int index = 0; index < backlogDeadlinesByFlow.length; index++) {
+                if (!readableFlows.get(index)) {
+                    backlogDeadlinesByFlow[index] = loop.getNanos() + BACKLOG_NANOS;
+                }
+            }
             sources.addFlows(readableFlows);
             onRecords.run();
         }

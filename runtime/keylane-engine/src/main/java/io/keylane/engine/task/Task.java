@@ -152,6 +152,11 @@ public final class Task implements TaskInput, ExchangeReceiver {
     }
 
     @Override
+    public SourceState getSourceState() {
+        return parts.input.getSourceState();
+    }
+
+    @Override
     public List<KeyReport> getKeyReports() {
         return parts.keyMonitor.getReports();
     }

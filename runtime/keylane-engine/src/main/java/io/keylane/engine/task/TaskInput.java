@@ -28,6 +28,9 @@ public interface TaskInput {
     /** Returns the work so far in keyed records, of which reading a source record is a half. Any thread may call it. */
     long getTotalLoad();
 
+    /** Any thread may call it. */
+    SourceState getSourceState();
+
     /** Returns the slowest and the hottest keys of the last second. Any thread may call it. */
     List<KeyReport> getKeyReports();
 

@@ -54,6 +54,9 @@ final class Attempt {
     /** The first checkpoint waits for the output through this epoch, which has ended the replay; 0 once that is reported. */
     private long replayEndEpoch;
 
+    /** Until a directive permits it, the replay sends nothing. */
+    private boolean isReplayHeld = true;
+
     private boolean isStopping;
     private boolean isPaused;
     private boolean isClosed;
@@ -96,7 +99,7 @@ final class Attempt {
                 this::handleDurablePadding);
         if (components.replay != null) {
             components.tasks.forEach(task -> task.setReplaying(true));
-            components.replay.scheduleRecords();
+            updatePause();
         }
     }
 
@@ -154,6 +157,7 @@ final class Attempt {
         isStopping = isNowStopping;
         components.publisher.setStopping(isStopping);
         components.stager.raiseCommonCommit(directive.completed());
+        isReplayHeld &= directive.holdsReplay();
         if (isReplaying && !directive.isReplaying()) {
             isReplaying = false;
             replayEndEpoch = directive.completed().epoch();
@@ -265,7 +269,7 @@ final class Attempt {
     private void updatePause() {
         boolean isBlocked = failure != null || components.publisher.isOverBudget();
         if (components.replay != null) {
-            components.replay.setPaused(isBlocked || isClosed);
+            components.replay.setPaused(isBlocked || isClosed || isReplayHeld);
         }
         boolean shouldPause = isBlocked || (isStopping && !isReplaying);
         if (shouldPause != isPaused) {

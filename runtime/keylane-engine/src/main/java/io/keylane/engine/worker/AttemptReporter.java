@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.task.SourceState;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage;
@@ -37,7 +38,12 @@ final class AttemptReporter {
                 job.describeOutage(),
                 components.collector.getNextEpoch() <= attempt.getTriggeredEpoch()
                         && !components.collector.isNextEpochStaged(),
-                attempt.createAlignmentReports());
+                attempt.createAlignmentReports(),
+                hasTaskInState(SourceState.CAUGHT_UP) && !hasTaskInState(SourceState.BACKLOG));
+    }
+
+    private boolean hasTaskInState(SourceState state) {
+        return components.tasks.stream().anyMatch(task -> task.getSourceState() == state);
     }
 
     /** Returns the keyed records of each of the worker's key groups, in key group order. */

@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.task.SourceState;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.exchange.ExchangeReceiver;
@@ -118,6 +119,11 @@ final class TaskHandle {
     List<KeyReport> getKeyReports() {
         TaskInput target = running;
         return target == null ? List.of() : target.getKeyReports();
+    }
+
+    SourceState getSourceState() {
+        TaskInput target = running;
+        return target == null ? SourceState.BACKLOG : target.getSourceState();
     }
 
     long getTotalLoad() {

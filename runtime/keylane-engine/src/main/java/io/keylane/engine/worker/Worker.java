@@ -511,6 +511,7 @@ public final class Worker implements MessageHandler {
                         StreamPosition.NONE,
                         context.job().describeOutage(),
                         false,
-                        Map.of());
+                        Map.of(),
+                        false);
     }
 }

@@ -206,7 +206,7 @@ class WorkerTest {
         coordinator.sendMessage(
                 "worker-0",
                 new ControlMessage.WorkerDirective(
-                        1, 0, 1, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0], false, false));
+                        1, 0, 1, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0], false, false, false));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);
@@ -232,7 +232,7 @@ class WorkerTest {
                 .handleMessage(
                         "coordinator",
                         new ControlMessage.WorkerDirective(
-                                0, 0, 0, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0], false, false));
+                                0, 0, 0, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0], false, false, false));
         coordinator.historyId = 7;
         coordinator.triggeredEpoch = 1;
         cluster.runFor(SETTLE_TIME);

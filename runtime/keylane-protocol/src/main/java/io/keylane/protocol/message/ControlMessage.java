@@ -233,6 +233,7 @@ public sealed interface ControlMessage extends Message {
      * @param connectorOutage what its sources or its destination cannot reach, also without an attempt; otherwise empty
      * @param isDraining whether the oldest unacknowledged epoch is triggered, but not yet staged
      * @param alignments by source
+     * @param isCaughtUp whether it reads partitions, and has no backlog in any
      */
     record WorkerReport(
             String jobName,
@@ -251,7 +252,8 @@ public sealed interface ControlMessage extends Message {
             StreamPosition stream,
             String connectorOutage,
             boolean isDraining,
-            Map<String, AlignmentReport> alignments)
+            Map<String, AlignmentReport> alignments,
+            boolean isCaughtUp)
             implements ControlMessage {}
 
     /** Follows each report of a worker that runs a second lane. */
@@ -433,6 +435,7 @@ public sealed interface ControlMessage extends Message {
      * @param workerLeads by worker, its committed epochs after {@code completed}; empty if the checkpoint is aligned
      * @param isReplaying whether records wait in the exchange log of an earlier attempt, so that sources must not run
      * @param keepsTasks whether the receiver continues its tasks of the previous attempt, once it has the assignment
+     * @param holdsReplay whether the replay waits for the attempt's first commit
      */
     record WorkerDirective(
             long term,
@@ -446,7 +449,8 @@ public sealed interface ControlMessage extends Message {
             long alignedEpoch,
             int[] workerLeads,
             boolean isReplaying,
-            boolean keepsTasks)
+            boolean keepsTasks,
+            boolean holdsReplay)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);

@@ -89,7 +89,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         restarts.checkRevision(revision);
         if (!isElastic && !revision.recoveryPoint().isAligned()) {
             throw new PromiseViolation(
-                    P2, "checkpoint=%s is unaligned without checkpoint.mode=elastic", revision.getCompleted());
+                    P2, "checkpoint=%s is unaligned with checkpoint.mode=aligned", revision.getCompleted());
         }
         boolean isPartial = job != null
                 && revision.recoveryPoint().epochOffset() > job.recoveryPoint().epochOffset();

@@ -48,7 +48,7 @@ public final class CheckedJob {
         this.checker = new PromiseChecker(
                 cluster.getConfiguration().program(),
                 generator,
-                cluster.getConfiguration().coordinator().checkpoints().mode() == CheckpointMode.ELASTIC);
+                cluster.getConfiguration().coordinator().checkpoints().mode() != CheckpointMode.ALIGNED);
         cluster.getLog().addCommitObserver(command -> {
             if (command.jobName().equals(name)
                     || (command.change() instanceof Change.FinishImport

@@ -167,7 +167,7 @@ public record ClusterConfiguration(
                 new CoordinatorSettings.Checkpoints(
                         Duration.ofMillis(chooseOne(random, 25, 60, 150)),
                         Duration.ofMillis(chooseOne(random, 100, 2000)),
-                        chooseOne(random, 1, 3, 8)),
+                        chooseOne(random, 1, 3, 8)).withMode(CheckpointMode.ALIGNED),
                 new CoordinatorSettings.Timeouts(
                         Duration.ofMillis(50),
                         Duration.ofMillis(chooseOne(random, 400, 1000)),
@@ -210,7 +210,11 @@ public record ClusterConfiguration(
     }
 
     public ClusterConfiguration withElasticCheckpoints() {
-        return withCoordinator(coordinator.checkpoints().withMode(CheckpointMode.ELASTIC), coordinator.balancing());
+        return withCheckpointMode(CheckpointMode.ELASTIC);
+    }
+
+    public ClusterConfiguration withCheckpointMode(CheckpointMode mode) {
+        return withCoordinator(coordinator.checkpoints().withMode(mode), coordinator.balancing());
     }
 
     private ClusterConfiguration withCoordinator(

@@ -107,7 +107,7 @@ public final class WorkerHost extends Host {
             job.isRolledBack = true;
         }
         boolean isElastic =
-                cluster.getConfiguration().coordinator().checkpoints().mode() == CheckpointMode.ELASTIC;
+                cluster.getConfiguration().coordinator().checkpoints().mode() != CheckpointMode.ALIGNED;
         assertThat(reason)
                 .as("reason for refusing %s", getName())
                 .containsAnyOf(

@@ -1,5 +1,6 @@
 package io.keylane.cli.command;
 
+import java.util.function.BooleanSupplier;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
@@ -53,6 +54,7 @@ final class LogReplayer {
             try (worker) {
                 awaitReplay(
                         client,
+                        crashedAttempt,
                         () -> failure.get() != null
                                 ? failure.get()
                                 : findJobFailure(client.getStatus(), crashedAttempt));
@@ -60,7 +62,12 @@ final class LogReplayer {
         }
     }
 
-    private static void awaitReplay(ClusterClient client, Supplier<@Nullable String> findFailure) {
+    private static void awaitReplay(ClusterClient client, int crashedAttempt, Supplier<@Nullable String> findFailure) {
+        // The coordinators also stop a job whose logged record fails.
+        BooleanSupplier isStopped = () -> {
+            StatusResponse status = client.getStatus();
+            return status.jobState() == JobState.STOPPED && status.attempt() > crashedAttempt;
+        };
         for (OutputResponse output = client.describeOutput();
                 output.isUnaligned() && !hasWorker(client.getStatus());
                 output = client.describeOutput()) {
@@ -68,10 +75,13 @@ final class LogReplayer {
             Polling.waitUntil(
                     PROGRESS_TIMEOUT,
                     () -> findFailure.get() != null
+                            || isStopped.getAsBoolean()
                             || client.describeOutput().checkpoint().isAfter(commit));
             String failure = findFailure.get();
             if (failure != null) {
                 throw new StartupException("Cannot apply the job's logged records: " + failure);
+            } else if (isStopped.getAsBoolean()) {
+                return;
             } else if (!client.describeOutput().checkpoint().isAfter(commit)) {
                 throw new ClusterUnavailableException("No logged record was applied in %d s: %s"
                         .formatted(

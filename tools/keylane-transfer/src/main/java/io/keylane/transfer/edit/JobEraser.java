@@ -105,7 +105,7 @@ final class JobEraser {
 
     private KeyEraser.Deletion eraseBatch(int startIndex, int endIndex) throws IOException {
         ProgressReporter progress = new ProgressReporter("Erasing");
-        PinnedScan.awaitAlignedCheckpoint(client);
+        PinnedScan.awaitEditableCheckpoint(client);
         return ToolSession.runEdit(client, jobName, timeout, progress, (session, editor, grant) -> {
             requireSameJob(grant.jobId());
             return session.awaitStep(

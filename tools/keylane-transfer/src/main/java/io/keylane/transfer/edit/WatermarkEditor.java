@@ -22,7 +22,7 @@ public final class WatermarkEditor {
     public static WatermarkLowering.Result lowerWatermarks(ClusterClient client, String jobName, long watermark)
             throws IOException {
         ProgressReporter progress = new ProgressReporter("Lowering the watermark");
-        PinnedScan.awaitAlignedCheckpoint(client);
+        PinnedScan.awaitEditableCheckpoint(client);
         return ToolSession.runEdit(client, jobName, QUEUE_TIMEOUT, progress, (session, editor, grant) -> {
             var lowering = new WatermarkLowering(editor, grant, watermark);
             CompletableFuture<WatermarkLowering.Result> step = session.submitStep(() -> lowering.startLowering()

@@ -21,8 +21,8 @@ final class CheckpointPin implements AutoCloseable {
     private final PinnedCheckpoint checkpoint;
     private final ExitAction release;
 
-    CheckpointPin(ClusterClient client) {
-        PinnedCheckpoint pinned = client.pinCheckpoint();
+    CheckpointPin(ClusterClient client, boolean acceptsBlockedReplay) {
+        PinnedCheckpoint pinned = client.pinCheckpoint(acceptsBlockedReplay);
         ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
         Future<?> renewals = executor.scheduleWithFixedDelay(
                 () -> sendOptionalRequest(() -> client.renewPin(pinned.checkpoint())),

@@ -23,8 +23,13 @@ public final class PinnedScan {
 
     /** Repeats {@code action} on a new checkpoint if no replica can serve the pinned one. */
     public static <T> T runScan(ClusterClient client, Action<T> action) throws IOException {
+        return runScan(client, false, action);
+    }
+
+    /** See {@link ClusterClient#pinCheckpoint} for {@code acceptsBlockedReplay}. */
+    static <T> T runScan(ClusterClient client, boolean acceptsBlockedReplay, Action<T> action) throws IOException {
         for (int pinCount = 1; ; pinCount++) {
-            try (var pin = pinAlignedCheckpoint(client);
+            try (var pin = pinAfterReplay(client, acceptsBlockedReplay);
                     var source = new RemotePageSource(client.getAccess(), pin.getCheckpoint())) {
                 try {
                     return action.scanCheckpoint(new CheckpointScanner(pin.getCheckpoint(), source, PAGE_TIMEOUT));
@@ -44,7 +49,7 @@ public final class PinnedScan {
 
     /** Returns the next checkpoint, or the last one of a job that completes none. It is no longer pinned. */
     public static PinnedCheckpoint describeCheckpoint(ClusterClient client) {
-        try (var pin = new CheckpointPin(client)) {
+        try (var pin = new CheckpointPin(client, false)) {
             return pin.getCheckpoint();
         } catch (StartupException refusal) {
             requireUnalignedCheckpoint(client, refusal);
@@ -52,20 +57,20 @@ public final class PinnedScan {
         }
     }
 
-    /** Returns when the job has had an aligned checkpoint, which a job without workers then still has. */
-    public static void awaitAlignedCheckpoint(ClusterClient client) {
+    /** Returns when the job has had a commit that permits an edit, which a job without workers then still has. */
+    public static void awaitEditableCheckpoint(ClusterClient client) {
         if (client.describeOutput().isUnaligned()) {
-            pinAlignedCheckpoint(client).close();
+            pinAfterReplay(client, true).close();
         }
     }
 
-    private static CheckpointPin pinAlignedCheckpoint(ClusterClient client) {
+    private static CheckpointPin pinAfterReplay(ClusterClient client, boolean acceptsBlockedReplay) {
         try {
-            return new CheckpointPin(client);
+            return new CheckpointPin(client, acceptsBlockedReplay);
         } catch (StartupException refusal) {
             requireUnalignedCheckpoint(client, refusal);
             client.alignState();
-            return new CheckpointPin(client);
+            return new CheckpointPin(client, acceptsBlockedReplay);
         }
     }
 

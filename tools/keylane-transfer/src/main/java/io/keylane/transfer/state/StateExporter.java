@@ -53,12 +53,12 @@ public final class StateExporter {
 
     /** Writes JSON Lines: a header with the source offsets, then each value, map entry and timer in any order. */
     public void exportState(OutputStream output) throws IOException {
-        runPinned(output, query -> query.writeAllEntries(this::findPendingOutput));
+        runPinned(output, false, query -> query.writeAllEntries(this::findPendingOutput));
     }
 
-    /** Writes one JSON object with the header's fields and the {@code entries} of one key. */
+    /** Writes one JSON object with the header's fields and the {@code entries} of one key. It lacks logged records only if one of them fails the job. */
     public void exportKey(String operator, String keyText, OutputStream output) throws IOException {
-        runPinned(output, query -> query.writeKeyEntries(operator, keyText));
+        runPinned(output, true, query -> query.writeKeyEntries(operator, keyText));
     }
 
     /** Returns {@link ExportHeader#pendingOutputEpochs}, after a running job has had time to publish. */
@@ -81,8 +81,8 @@ public final class StateExporter {
     }
 
     /** Output from two checkpoints is never mixed. */
-    private void runPinned(OutputStream output, QueryAction action) throws IOException {
-        PinnedScan.runScan(client, scanner -> {
+    private void runPinned(OutputStream output, boolean acceptsBlockedReplay, QueryAction action) throws IOException {
+        PinnedScan.runScan(client, acceptsBlockedReplay, scanner -> {
             var deferredOutput = new DeferredOutput(output);
             JsonGenerator generator = ValueJson.MAPPER.createGenerator(deferredOutput);
             try {

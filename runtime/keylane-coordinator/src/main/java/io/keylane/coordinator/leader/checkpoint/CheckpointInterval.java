@@ -20,7 +20,7 @@ public final class CheckpointInterval {
     private static final int EXCESS_FACTOR = 2;
 
     private static final long MIN_NANOS = Duration.ofMillis(30).toNanos();
-    private static final long MAX_NANOS = Duration.ofMillis(100).toNanos();
+    static final long MAX_NANOS = Duration.ofMillis(100).toNanos();
 
     /** At least 30 s, so that periodic bursts of timers are always among the samples. */
     private static final int SAMPLE_COUNT = 1000;

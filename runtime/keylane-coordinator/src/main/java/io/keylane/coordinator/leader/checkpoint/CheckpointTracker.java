@@ -66,6 +66,9 @@ public final class CheckpointTracker {
     /** Likewise with local recovery. It covers the longest failure timeout. */
     private static final Duration MAX_LANE_LEAD = Duration.ofSeconds(4);
 
+    /** A checkpoint that takes longer shows a slow worker, for which aligned epochs would make all others wait. */
+    private static final Duration MAX_BACKLOG_DELAY = Duration.ofSeconds(1);
+
     private final LeaderContext context;
     private final EventLoop loop;
     private final CoordinatorSettings.Checkpoints settings;
@@ -134,6 +137,12 @@ public final class CheckpointTracker {
     /** Makes the epoch that has just been triggered an aligned one. */
     public void alignTriggeredEpoch() {
         alignedEpoch = triggeredEpoch;
+    }
+
+    /** Returns whether no worker has a latency to protect, and none delays the checkpoints of the others. */
+    public boolean hasUniformBacklog(JobRecord job) {
+        return workers.stream().noneMatch(worker -> worker.isCaughtUp)
+                && !context.clock.hasElapsed(getTrigger(job.decidedEpoch() + 1).observedNanos(), MAX_BACKLOG_DELAY);
     }
 
     /** Returns whether a partial checkpoint may be possible. */
@@ -222,6 +231,17 @@ public final class CheckpointTracker {
             stopEpoch = triggeredEpoch;
         }
         return true;
+    }
+
+    /**
+     * Returns {@code intervalNanos}, lengthened by the lead of the triggers over the slowest worker. That worker commits a limited number of
+     * epochs per round trip. At a shorter interval, it would fall behind until the triggers of all workers stop.
+     */
+    public long limitTriggerRate(JobRecord job, long intervalNanos) {
+        long pacedNanos = intervalNanos * (triggeredEpoch - job.getAttemptEpoch()) / settings.maxInProgressCount();
+        return job.permitsPartialCheckpoint()
+                ? Math.max(intervalNanos, Math.min(CheckpointInterval.MAX_NANOS, pacedNanos))
+                : intervalNanos;
     }
 
     /** Returns the committed epoch from which the open epochs are counted. */

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader.checkpoint;
 
+import io.keylane.protocol.Failure;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.AddPin;
@@ -24,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * completed one is pinned if it is aligned. Several clients may then share it, each with its own entry in the job's pins.
  */
 public final class PinLeases {
-    private record Request(CompletableFuture<PinnedCheckpoint> response, long arrivalNanos) {}
+    private record Request(CompletableFuture<PinnedCheckpoint> response, boolean acceptsBlockedReplay, long arrivalNanos) {
+        boolean acceptsCommit(JobRecord job) {
+            return acceptsBlockedReplay ? job.isEditable() : job.recoveryPoint().isAligned();
+        }
+    }
 
     private final class Lease {
         long expiryNanos = computeExpiryNanos();
@@ -45,8 +50,9 @@ public final class PinLeases {
         this.context = context;
     }
 
-    public void addRequest(CompletableFuture<PinnedCheckpoint> response) {
-        requests.add(new Request(response, context.clock.getNanos()));
+    /** See {@link JobRecord#isReplayBlocked} for {@code acceptsBlockedReplay}. */
+    public void addRequest(CompletableFuture<PinnedCheckpoint> response, boolean acceptsBlockedReplay) {
+        requests.add(new Request(response, acceptsBlockedReplay, context.clock.getNanos()));
     }
 
     public boolean hasRequest() {
@@ -57,6 +63,31 @@ public final class PinLeases {
     public void failRequests(RuntimeException cause) {
         requests.forEach(request -> request.response().completeExceptionally(cause));
         requests.clear();
+    }
+
+    /** Fails the requests that no further commit of {@code job} can satisfy. */
+    public void refuseRequests(JobRecord job, boolean hasWorkers) {
+        if (job.recoveryPoint().isAligned() || !hasRequest()) {
+            return;
+        }
+        Failure failure = job.lifecycle().failure();
+        boolean isReplayFailing = job.isReplayBlocked() || (job.isReplayHeld() && !job.lifecycle().isActive());
+        boolean canReplay = hasWorkers && !job.lifecycle().needsNewWorker();
+        for (Request request : requests) {
+            if (isReplayFailing && !request.acceptsBlockedReplay()) {
+                request.response().completeExceptionally(new IllegalArgumentException(
+                        ("job='%s' has no consistent state, because a record that its checkpoint has logged fails."
+                                        + " Start a corrected version or %s, and repeat the command")
+                                .formatted(job.name(), failure == null
+                                        ? "skip the record that 'keylane status' names once the job runs"
+                                        : "run '%s'".formatted(failure.formatSkipCommand()))));
+            } else if (!canReplay && !request.acceptsCommit(job)) {
+                request.response().completeExceptionally(new IllegalArgumentException(
+                        ("job='%s' has ended at an unaligned checkpoint, so its stored state lacks logged records."
+                                        + " Start a worker of the same job version, and repeat the command")
+                                .formatted(job.name())));
+            }
+        }
     }
 
     public void handleCommit(JobRecord job, Change change) {
@@ -93,7 +124,7 @@ public final class PinLeases {
             }
         }
         boolean isOverdue = hasRequest()
-                && job.recoveryPoint().isAligned()
+                && requests.element().acceptsCommit(job)
                 && (!job.lifecycle().isActive()
                         || context.clock.hasElapsed(requests.element().arrivalNanos(), context.timeouts.proposal()));
         return isOverdue ? new AddPin() : null;
@@ -102,7 +133,7 @@ public final class PinLeases {
     /** Gives a new pin to one request, or releases it if that has been cancelled. */
     private void grantPin(JobRecord job) {
         RecoveryPoint point = job.recoveryPoint();
-        if (!hasRequest()) {
+        if (!hasRequest() || !requests.element().acceptsCommit(job)) {
             endLease(job, point.checkpoint());
             return;
         }

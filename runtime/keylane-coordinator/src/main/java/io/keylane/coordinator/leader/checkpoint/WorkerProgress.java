@@ -19,6 +19,7 @@ public final class WorkerProgress {
     boolean hasReported;
     boolean isTakeoverComplete;
     boolean isDraining;
+    boolean isCaughtUp;
     public long acknowledgedEpoch;
     public long publishedEpoch;
     long visibleEpoch;
@@ -55,6 +56,7 @@ public final class WorkerProgress {
         waitReason = report.waitReason();
         alignments = report.alignments();
         isDraining = report.isDraining();
+        isCaughtUp = report.isCaughtUp();
         if (report.failure() != null && (failure == null || report.failure().isFatal())) {
             failure = report.failure();
         }

@@ -186,7 +186,7 @@ public final class EditScheduler {
             return creation == null ? null : new Change.ReplaceImport(creation);
         } else if (!isHoldingAttempt(job)) {
             boolean canStart = request.attempt() == 0
-                    && job.recoveryPoint().isAligned()
+                    && job.isEditable()
                     && job.recoveryPoint()
                             .listPendingOutputEpochs(tracker.getPublishedEpoch(job))
                             .isEmpty()
@@ -246,7 +246,7 @@ public final class EditScheduler {
         } else {
             String reason = job == null || !storage.hasQuorumReported(job.placement())
                     ? "the storage nodes"
-                    : !job.recoveryPoint().isAligned()
+                    : !job.isEditable()
                             ? "a worker of job='%s' to complete an aligned checkpoint".formatted(jobName)
                             : "job='%s' %s up to checkpoint %s"
                                     .formatted(jobName, EditReasons.UNPUBLISHED_OUTPUT, job.getCompleted());

@@ -93,6 +93,7 @@ public final class WorkerMessenger {
                         job != null
                                 && job.attempt().isContinuation()
                                 && !job.hasAttemptCompletedCheckpoint()
-                                && session.isMemberOf(job)));
+                                && session.isMemberOf(job),
+                        job != null && job.isReplayHeld()));
     }
 }
