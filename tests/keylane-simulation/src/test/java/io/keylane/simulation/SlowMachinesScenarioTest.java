@@ -80,6 +80,27 @@ class SlowMachinesScenarioTest {
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
     }
 
+    /** The slow worker has the CPU time for the records of the other workers, but not also for those of its own partition. */
+    @Test
+    void pausesNoSenderWhileOneWorkerLacksCpuTime() {
+        int workerCount = 8;
+        int partitionRate = 2000;
+        var cluster = new SlowMachinesCluster(1, CheckpointMode.ELASTIC, workerCount, 2, workerCount * partitionRate);
+        cluster.runWithInput(Duration.ofSeconds(2), () -> {});
+        cluster.workers.get(0).setCostFactor(8);
+        var unreadCounts = new LongSummaryStatistics();
+
+        cluster.runWithInput(Duration.ofSeconds(3), () -> {
+            for (int partition = 1; partition < workerCount; partition++) {
+                unreadCounts.accept(cluster.input.countUnreadOffsets(partition));
+            }
+        });
+
+        assertThat(cluster.input.countUnreadOffsets(0)).isGreaterThan(partitionRate);
+        assertThat(unreadCounts.getMax()).as("unread records of another worker").isLessThan(partitionRate / 10);
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
     private static void scheduleStalls(List<MachineStalls> machines, double[] stolenShares) {
         for (int index = 0; index < machines.size(); index++) {
             machines.get(index)

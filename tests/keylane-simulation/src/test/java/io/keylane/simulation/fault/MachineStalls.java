@@ -13,6 +13,7 @@ public final class MachineStalls {
     private final SimulatedCluster simulation;
     private final SimulatedNode node;
     private final NavigableMap<Long, Long> startNanosByEnd = new TreeMap<>();
+    private double costFactor = 1;
 
     public MachineStalls(SimulatedCluster simulation, SimulatedNode node) {
         this.simulation = simulation;
@@ -40,10 +41,15 @@ public final class MachineStalls {
         simulation.schedule(delayNanos + stallNanos, () -> node.setPaused(false));
     }
 
+    /** Multiplies the CPU time of later actions. */
+    public void setCostFactor(double factor) {
+        costFactor = factor;
+    }
+
     /** Charges the calling action, which must run on the node. */
     public void consumeCpuTime(long cpuNanos) {
         simulation.extendRunningAction(startNanos -> {
-            long endNanos = startNanos + cpuNanos;
+            long endNanos = startNanos + (long) (costFactor * cpuNanos);
             Map.Entry<Long, Long> stall = startNanosByEnd.higherEntry(startNanos);
             while (stall != null && stall.getValue() < endNanos) {
                 endNanos += stall.getKey() - Math.max(startNanos, stall.getValue());
