@@ -132,7 +132,10 @@ final class AdminRoutes {
                 "GET", "/recovery-point", query -> callLeader(leader -> leader.describeCheckpoint(query.get("job"))));
         addConfirmedRoute("GET", "/output", query -> callLeader(leader -> leader.describeOutput(query.get("job"))));
         addConfirmedRoute(
-                "POST", "/pins", query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(query.get("job"), Boolean.parseBoolean(query.get("accepts_blocked_replay"))))));
+                "POST",
+                "/pins",
+                query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(
+                        query.get("job"), Boolean.parseBoolean(query.get("accepts_blocked_replay"))))));
         addConfirmedRoute(
                 "POST",
                 "/pins/renew",

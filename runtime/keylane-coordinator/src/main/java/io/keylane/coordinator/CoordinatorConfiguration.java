@@ -24,6 +24,7 @@ public final class CoordinatorConfiguration {
             "With aligned, each checkpoint waits for all workers. With elastic, each worker commits by itself."
                     + " auto is elastic unless all workers have a backlog. A change applies from the next attempt.",
             CheckpointMode::parseMode);
+
     public static final Setting<Duration> CHECKPOINT_TIMEOUT = new Setting<>(
             "checkpoint.timeout",
             "5s",

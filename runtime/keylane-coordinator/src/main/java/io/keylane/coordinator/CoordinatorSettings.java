@@ -75,7 +75,7 @@ public record CoordinatorSettings(
         public static final Checkpoints DEFAULTS = new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8);
 
         public Checkpoints(Duration fixedInterval, Duration timeout, int maxInProgressCount) {
-            this(fixedInterval, timeout, maxInProgressCount, false, CheckpointMode.AUTO);
+            this(fixedInterval, timeout, maxInProgressCount, false, CheckpointMode.ALIGNED);
         }
 
         public Checkpoints withMode(CheckpointMode newMode) {

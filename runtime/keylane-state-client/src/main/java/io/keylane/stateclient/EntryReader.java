@@ -154,7 +154,8 @@ final class EntryReader {
             SentBatch batch = findBatch(readId);
             int position = getPosition(readId);
             if (batch != null && batch.nodeIds[position] >= 0) {
-                table.completeWithoutSlot(batch.nodeIds[position], batch.computeLatencyNanos(arrivalNanos), arrivalNanos);
+                table.completeWithoutSlot(
+                        batch.nodeIds[position], batch.computeLatencyNanos(arrivalNanos), arrivalNanos);
             } else {
                 Read read = completeRequest(findRequestId(readId), arrivalNanos);
                 if (read == null) {

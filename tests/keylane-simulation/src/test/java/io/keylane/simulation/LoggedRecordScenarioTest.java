@@ -1,10 +1,5 @@
 package io.keylane.simulation;
 
-import io.keylane.stateclient.ClientSettings;
-import java.util.Map;
-import io.keylane.transfer.editor.StateEditor;
-import io.keylane.protocol.testing.SimulatedNode;
-import io.keylane.protocol.PinnedCheckpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,13 +12,18 @@ import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
+import io.keylane.stateclient.ClientSettings;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.transfer.editor.StateEditor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,7 +144,8 @@ class LoggedRecordScenarioTest {
     void commitsEditAndKeepsLog() {
         logPoisonRecord();
         SimulatedNode node = cluster.simulation.startNode("editor");
-        var editor = new StateEditor(node, CustomJobCluster.COORDINATORS, cluster.getName(), null, ClientSettings.DEFAULT);
+        var editor =
+                new StateEditor(node, CustomJobCluster.COORDINATORS, cluster.getName(), null, ClientSettings.DEFAULT);
 
         CompletableFuture<?> edit = CompletableFuture.supplyAsync(editor::startEdit, node.getMainLoop())
                 .thenCompose(grant -> grant)

@@ -1,8 +1,8 @@
 package io.keylane.simulation;
 
-import io.keylane.coordinator.CheckpointMode;
 import static io.keylane.engine.model.Choices.chooseOne;
 
+import io.keylane.coordinator.CheckpointMode;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
@@ -102,7 +102,14 @@ public final class RandomRun {
 
     /** Like {@link #runLocalRecoverySeed}, with {@code checkpoint.mode=auto}. */
     public static TestCluster runAutoModeSeed(long seed) {
-        return runCluster(seed, selectOptions(seed % 16, Option.ELASTIC_CHECKPOINTS, Option.AUTO_MODE, Option.LOCAL_RECOVERY, Option.EXTENDED_OPERATIONS));
+        return runCluster(
+                seed,
+                selectOptions(
+                        seed % 16,
+                        Option.ELASTIC_CHECKPOINTS,
+                        Option.AUTO_MODE,
+                        Option.LOCAL_RECOVERY,
+                        Option.EXTENDED_OPERATIONS));
     }
 
     /** Runs with {@link Option#EXTENDED_OPERATIONS}. Two seeds in three have elastic checkpoints. */

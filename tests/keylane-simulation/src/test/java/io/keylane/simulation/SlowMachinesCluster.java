@@ -62,7 +62,13 @@ final class SlowMachinesCluster {
         this(seed, mode, Duration.ofMillis(100), workerCount, tasksPerWorker, eventsPerSecond);
     }
 
-    SlowMachinesCluster(long seed, CheckpointMode mode, Duration interval, int workerCount, int tasksPerWorker, int eventsPerSecond) {
+    SlowMachinesCluster(
+            long seed,
+            CheckpointMode mode,
+            Duration interval,
+            int workerCount,
+            int tasksPerWorker,
+            int eventsPerSecond) {
         this.eventsPerSecond = eventsPerSecond;
         simulation = new SimulatedCluster(seed);
         random = simulation.createRandom();
@@ -70,8 +76,7 @@ final class SlowMachinesCluster {
         List<String> coordinatorNames =
                 CustomJobCluster.COORDINATORS.stream().map(NodeEndpoint::name).toList();
         log = new SimulatedLog(simulation, coordinatorNames);
-        var checkpoints =
-                new CoordinatorSettings.Checkpoints(interval, Duration.ofSeconds(5), 8, false, mode);
+        var checkpoints = new CoordinatorSettings.Checkpoints(interval, Duration.ofSeconds(5), 8, false, mode);
         var settings = new CoordinatorSettings(
                 workerCount * tasksPerWorker, workerCount, 6, checkpoints, CoordinatorSettings.Timeouts.DEFAULTS);
         coordinatorNames.forEach(name -> log.startCoordinator(simulation.startNode(name), settings));

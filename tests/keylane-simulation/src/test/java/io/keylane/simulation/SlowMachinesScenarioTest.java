@@ -1,15 +1,15 @@
 package io.keylane.simulation;
 
-import io.keylane.protocol.message.ControlMessage.WorkerDirective;
-import io.keylane.protocol.testing.SimulatedNetwork;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CheckpointMode;
+import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.simulation.fault.MachineStalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,7 +74,8 @@ class SlowMachinesScenarioTest {
         });
         var uncommittedMillis = new LongSummaryStatistics();
 
-        cluster.runWithInput(Duration.ofSeconds(10), () -> uncommittedMillis.accept(cluster.computeMedianUncommittedMillis()));
+        cluster.runWithInput(
+                Duration.ofSeconds(10), () -> uncommittedMillis.accept(cluster.computeMedianUncommittedMillis()));
 
         assertThat(uncommittedMillis.getMax()).isLessThan(200);
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);

@@ -1,6 +1,5 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.protocol.StreamPosition;
 import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.leader.backup.JobBackups;
@@ -33,6 +32,7 @@ import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.coordinator.state.StoredCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;

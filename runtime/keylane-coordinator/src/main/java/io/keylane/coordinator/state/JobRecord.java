@@ -1,9 +1,9 @@
 package io.keylane.coordinator.state;
 
-import io.keylane.protocol.Failure;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochVector;
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;

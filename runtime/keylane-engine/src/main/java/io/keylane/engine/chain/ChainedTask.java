@@ -1,12 +1,12 @@
 package io.keylane.engine.chain;
 
-import io.keylane.engine.task.SourceState;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.engine.task.Fragment;
+import io.keylane.engine.task.SourceState;
 import io.keylane.engine.task.Task;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskInput;

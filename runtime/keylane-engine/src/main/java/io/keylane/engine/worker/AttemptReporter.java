@@ -1,7 +1,7 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.task.SourceState;
 import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.task.SourceState;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.keylane.engine.worker;
 
-import io.keylane.engine.task.SourceState;
 import io.keylane.engine.call.CallSlots;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.flow.LargeRecordBudget;
+import io.keylane.engine.task.SourceState;
 import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskListener;

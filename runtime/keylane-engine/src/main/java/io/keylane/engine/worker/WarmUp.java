@@ -96,7 +96,8 @@ final class WarmUp {
                         0,
                         new int[0],
                         false,
-                        false, false),
+                        false,
+                        false),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

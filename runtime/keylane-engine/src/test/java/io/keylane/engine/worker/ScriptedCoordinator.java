@@ -124,7 +124,8 @@ final class ScriptedCoordinator implements MessageHandler {
                                 0,
                                 new int[0],
                                 false,
-                                false, false));
+                                false,
+                                false));
                 sendMessage(senderName, assignment);
             }
         }

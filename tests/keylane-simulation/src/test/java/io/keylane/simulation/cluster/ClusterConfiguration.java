@@ -165,9 +165,10 @@ public record ClusterConfiguration(
                 chooseOne(random, 1, workerCount),
                 chooseOne(random, 3, storageNodeCount),
                 new CoordinatorSettings.Checkpoints(
-                        Duration.ofMillis(chooseOne(random, 25, 60, 150)),
-                        Duration.ofMillis(chooseOne(random, 100, 2000)),
-                        chooseOne(random, 1, 3, 8)).withMode(CheckpointMode.ALIGNED),
+                                Duration.ofMillis(chooseOne(random, 25, 60, 150)),
+                                Duration.ofMillis(chooseOne(random, 100, 2000)),
+                                chooseOne(random, 1, 3, 8))
+                        .withMode(CheckpointMode.ALIGNED),
                 new CoordinatorSettings.Timeouts(
                         Duration.ofMillis(50),
                         Duration.ofMillis(chooseOne(random, 400, 1000)),

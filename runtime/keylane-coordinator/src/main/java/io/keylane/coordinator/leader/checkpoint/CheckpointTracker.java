@@ -234,11 +234,12 @@ public final class CheckpointTracker {
     }
 
     /**
-     * Returns {@code intervalNanos}, lengthened by the lead of the triggers over the slowest worker. That worker commits a limited number of
+     * Returns {@code intervalNanos}, lengthened by the triggers that the slowest worker does not get yet. That worker commits a limited number of
      * epochs per round trip. At a shorter interval, it would fall behind until the triggers of all workers stop.
      */
     public long limitTriggerRate(JobRecord job, long intervalNanos) {
-        long pacedNanos = intervalNanos * (triggeredEpoch - job.getAttemptEpoch()) / settings.maxInProgressCount();
+        long withheldCount = triggeredEpoch - limitTriggeredEpoch(job.getAttemptEpoch());
+        long pacedNanos = intervalNanos + intervalNanos * withheldCount / settings.maxInProgressCount();
         return job.permitsPartialCheckpoint()
                 ? Math.max(intervalNanos, Math.min(CheckpointInterval.MAX_NANOS, pacedNanos))
                 : intervalNanos;

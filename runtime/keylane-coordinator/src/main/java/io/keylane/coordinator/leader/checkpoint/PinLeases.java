@@ -1,6 +1,5 @@
 package io.keylane.coordinator.leader.checkpoint;
 
-import io.keylane.protocol.Failure;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.AddPin;
@@ -9,6 +8,7 @@ import io.keylane.coordinator.state.Change.ReleasePin;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
 import io.keylane.protocol.PinnedCheckpoint;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * completed one is pinned if it is aligned. Several clients may then share it, each with its own entry in the job's pins.
  */
 public final class PinLeases {
-    private record Request(CompletableFuture<PinnedCheckpoint> response, boolean acceptsBlockedReplay, long arrivalNanos) {
+    private record Request(
+            CompletableFuture<PinnedCheckpoint> response, boolean acceptsBlockedReplay, long arrivalNanos) {
         boolean acceptsCommit(JobRecord job) {
             return acceptsBlockedReplay ? job.isEditable() : job.recoveryPoint().isAligned();
         }
@@ -71,21 +72,26 @@ public final class PinLeases {
             return;
         }
         Failure failure = job.lifecycle().failure();
-        boolean isReplayFailing = job.isReplayBlocked() || (job.isReplayHeld() && !job.lifecycle().isActive());
+        boolean isReplayFailing =
+                job.isReplayBlocked() || (job.isReplayHeld() && !job.lifecycle().isActive());
         boolean canReplay = hasWorkers && !job.lifecycle().needsNewWorker();
         for (Request request : requests) {
             if (isReplayFailing && !request.acceptsBlockedReplay()) {
-                request.response().completeExceptionally(new IllegalArgumentException(
-                        ("job='%s' has no consistent state, because a record that its checkpoint has logged fails."
-                                        + " Start a corrected version or %s, and repeat the command")
-                                .formatted(job.name(), failure == null
-                                        ? "skip the record that 'keylane status' names once the job runs"
-                                        : "run '%s'".formatted(failure.formatSkipCommand()))));
+                request.response()
+                        .completeExceptionally(new IllegalArgumentException(
+                                ("job='%s' has no consistent state, because a record that its checkpoint has logged fails."
+                                                + " Start a corrected version or %s, and repeat the command")
+                                        .formatted(
+                                                job.name(),
+                                                failure == null
+                                                        ? "skip the record that 'keylane status' names once the job runs"
+                                                        : "run '%s'".formatted(failure.formatSkipCommand()))));
             } else if (!canReplay && !request.acceptsCommit(job)) {
-                request.response().completeExceptionally(new IllegalArgumentException(
-                        ("job='%s' has ended at an unaligned checkpoint, so its stored state lacks logged records."
-                                        + " Start a worker of the same job version, and repeat the command")
-                                .formatted(job.name())));
+                request.response()
+                        .completeExceptionally(new IllegalArgumentException(
+                                ("job='%s' has ended at an unaligned checkpoint, so its stored state lacks logged records."
+                                                + " Start a worker of the same job version, and repeat the command")
+                                        .formatted(job.name())));
             }
         }
     }
