@@ -1,6 +1,6 @@
 # Elastic checkpoints
 
-**Status:** built, and off by default. `checkpoint.mode=auto` selects aligned checkpoints until the [open checks](#before-auto-may-select-it) pass.
+**Status:** built. [elastic-by-default.md](elastic-by-default.md) continues with the [open checks](#before-auto-may-select-it).
 `docs/internals/elastic-checkpoints.md` describes the protocol, and [local-recovery.md](local-recovery.md) its planned extension.
 
 ## Problem

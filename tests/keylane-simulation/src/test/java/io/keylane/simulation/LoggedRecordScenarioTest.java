@@ -147,8 +147,8 @@ class LoggedRecordScenarioTest {
         var editor =
                 new StateEditor(node, CustomJobCluster.COORDINATORS, cluster.getName(), null, ClientSettings.DEFAULT);
 
-        CompletableFuture<?> edit = CompletableFuture.supplyAsync(editor::startEdit, node.getMainLoop())
-                .thenCompose(grant -> grant)
+        CompletableFuture<?> edit = CompletableFuture.completedFuture(editor)
+                .thenComposeAsync(StateEditor::startEdit, node.getMainLoop())
                 .thenCompose(grant -> editor.writeEpoch(Map.of(), ""))
                 .thenCompose(commit -> editor.finishEdit(new long[0]));
         cluster.simulation.runUntil(edit::isDone, Duration.ofSeconds(2));
