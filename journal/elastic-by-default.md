@@ -7,7 +7,7 @@ This continues [elastic-checkpoints.md](elastic-checkpoints.md) and [elastic-on-
 **Problem.** At 50 workers, 15 to 40 workers lost their exchange credit in waves, while the median worker used 0.6 cores.
 
 **Evidence.** The interval should have been 30 ms, but the job made an epoch every 43 ms. The barrier phase took 2.5 s, and three machines that lost half of their CPU time accounted for 89% of it.
-Their drain, staging and commit took about 0.7 s, and 16 epochs in 0.7 s are one per 43 ms.
+Drain, staging and commit took 0.57 s without the messages to and from the leader, and 16 epochs in that time are one per 36 ms.
 
 **Cause.** A worker may have 16 open epochs, so it commits at most 16 per round trip. The adaptive interval follows the median worker. Any worker whose round trip exceeded
 16 intervals therefore fell behind without end, until the limit of the lead stopped all triggers. They resume when the oldest open trigger is young enough, but those triggers age
