@@ -7,6 +7,8 @@ On one machine, all processes share the hypervisor's stalls, and loopback replac
 1. Do elastic checkpoints with local recovery meet the p99 of 200 ms at one eighth of the user's size, and what do they cost in CPU time?
 2. Do other cards keep getting scores when a worker's machine disappears without closing its connections?
 3. Does the job keep up with 2 million events/s on 50 workers, where 0.3.0 processed 1.26 million? One eighth cannot answer that: both modes keep up there.
+4. Does pacing the triggers by the slowest worker stop stalls from spreading among 50 workers? The simulation says so, but it lacks the hypervisor's stalls and the network.
+   One eighth never showed the spread, so this takes the full count of machines, but only 40 million cards and 3 minutes.
 
 ## Results
 
