@@ -48,6 +48,7 @@ class RunExchangeModelTest {
     private RandomEntries entries;
     private int producerIndex;
     private long copiedBytes;
+    private boolean injectsPurges;
 
     static LongStream generateSeeds() {
         return LongStream.range(0, Long.getLong("store.seeds", 4));
@@ -61,6 +62,17 @@ class RunExchangeModelTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void agreesWithModelAndFreesAllSpace(long seed) {
+        compareWithModel(seed);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void agreesWithModelDuringPurges(long seed) {
+        injectsPurges = true;
+        compareWithModel(seed);
+    }
+
+    private void compareWithModel(long seed) {
         random = new SplittableRandom(seed);
         entries = new RandomEntries(random);
         for (int index = 0; index < replicas.length; index++) {
@@ -207,7 +219,9 @@ class RunExchangeModelTest {
                 }
             }
             case 13, 14 -> {
-                var unused = replica.store().purgeShards(List.of(shard));
+                if (injectsPurges) {
+                    var unused = replica.store().purgeShards(List.of(shard));
+                }
             }
             default -> {}
         }

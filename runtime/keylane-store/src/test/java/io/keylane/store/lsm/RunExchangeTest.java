@@ -18,6 +18,7 @@ import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +62,20 @@ class RunExchangeTest {
         waitUntil(() -> producer.getMeter("memtable.bytes") + consumer.getMeter("memtable.bytes") == 0);
     }
 
+    /** Writes the key {@code changed} to both stores, and {@code key} only to the producer. A null {@code value} deletes it. */
+    private void applyDivergentSegment(String key, String value) {
+        epoch++;
+        for (ReplicaStore replica : List.of(producer, consumer)) {
+            replica.store()
+                    .applySegment(
+                            0,
+                            createPosition(epoch),
+                            new Segment().put("changed", "value").encode());
+        }
+        Segment planted = value == null ? new Segment().delete(key) : new Segment().put(key, value);
+        producer.store().applySegment(0, createPosition(epoch), planted.encode());
+    }
+
     /** Adds runs of {@code keyCount} keys until the consumer waits for a merged run, and the producer has written it. */
     private void prepareMerge(int keyCount) {
         long compactedBytes = producer.getMeter("compacted.bytes");
@@ -76,9 +91,33 @@ class RunExchangeTest {
                 && consumer.getExchange().listWaitingShards().length == 0);
     }
 
+    private void restartConsumerAfterPowerLoss() {
+        consumer.close();
+        consumer = ReplicaStore.open(
+                consumer.disk().copyAfterPowerLoss(new SplittableRandom(1)), CACHE_BYTES, HASH_SEED, Role.CONSUMER);
+    }
+
     private void assertConsumerMergesItself() {
         waitUntil(() -> consumer.getMeter("compacted.bytes") > 0);
         assertThat(consumer.getMeter("copied.bytes")).isZero();
+    }
+
+    @Test
+    void copiesMergesAboveLargeRunAndKeepsThemAfterPowerLoss() {
+        for (int round = 0; round < 15; round++) {
+            applyAndSeal(round == 0 ? 40_000 : 2000);
+            copyMergedRuns(1);
+        }
+        waitUntil(() -> consumer.store().getDurablePosition(0).equals(createPosition(epoch)));
+        assertThat(consumer.getMeter("compacted.bytes")).isZero();
+        assertThat(consumer.getMeter("copied.bytes")).isPositive().isEqualTo(producer.getMeter("compacted.bytes"));
+        assertThat(readValue(consumer.store(), 0, "key-39999-0")).isEqualTo("value");
+
+        restartConsumerAfterPowerLoss();
+        applyAndSeal(2000);
+        copyMergedRuns(1);
+        assertThat(consumer.getMeter("compacted.bytes")).isZero();
+        assertThat(scanShard(consumer.store(), 0)).hasSize(70_000).isEqualTo(scanShard(producer.store(), 0));
     }
 
     @Test
@@ -90,9 +129,7 @@ class RunExchangeTest {
         assertThat(consumer.getMeter("copied.bytes")).isEqualTo(producer.getMeter("compacted.bytes"));
         assertThat(readValue(consumer.store(), 0, "key-5999-0")).isEqualTo("value");
 
-        consumer.close();
-        consumer = ReplicaStore.open(
-                consumer.disk().copyAfterPowerLoss(new SplittableRandom(1)), CACHE_BYTES, HASH_SEED, Role.CONSUMER);
+        restartConsumerAfterPowerLoss();
         assertThat(consumer.getMeter("runs")).isOne();
         prepareMerge(100);
         copyMergedRuns(1);
@@ -106,16 +143,7 @@ class RunExchangeTest {
     @CsvSource({"planted,value,false", "changed,other,false", "changed,,false", "key-0-0,,false", "absent,,true"})
     void copiesMergeOfOtherInputsOnlyIfItsEntriesAreEqual(String key, String value, boolean isEqual) {
         applyAndSeal(40_000);
-        epoch++;
-        for (ReplicaStore replica : List.of(producer, consumer)) {
-            replica.store()
-                    .applySegment(
-                            0,
-                            createPosition(epoch),
-                            new Segment().put("changed", "value").encode());
-        }
-        Segment planted = value == null ? new Segment().delete(key) : new Segment().put(key, value);
-        producer.store().applySegment(0, createPosition(epoch), planted.encode());
+        applyDivergentSegment(key, value);
         List.of(producer, consumer).forEach(replica -> StoreFixtures.flushShard(replica.store(), 0));
         String expectedValue = readValue(consumer.store(), 0, key);
 
@@ -128,6 +156,23 @@ class RunExchangeTest {
         assertThat(consumer.getMeter("divergent.copies") == 0).isEqualTo(isEqual);
         assertThat(readValue(consumer.store(), 0, key)).isEqualTo(expectedValue);
         waitUntil(() -> (consumer.getMeter("compacted.bytes") == 0) == isEqual);
+    }
+
+    @ParameterizedTest(name = "producer: {0}={1}")
+    @CsvSource({"planted,value", "changed,other", "changed,"})
+    void keepsOwnFlushThatDiffersAndRefusesItsMerge(String key, String value) {
+        applyDivergentSegment(key, value);
+        applyAndSeal(100);
+        assertThat(consumer.createRequest().queries()).isEmpty();
+        assertThat(scanShard(consumer.store(), 0)).hasSize(101).containsEntry("changed", "value");
+
+        prepareMerge(100);
+        Map<String, String> expectedValues = scanShard(consumer.store(), 0);
+        copyMergedRuns(Integer.MAX_VALUE);
+
+        waitUntil(() -> consumer.getMeter("compacted.bytes") > 0);
+        assertThat(scanShard(consumer.store(), 0)).isEqualTo(expectedValues);
+        assertThat(consumer.getMeter("divergent.copies")).isOne();
     }
 
     @Test
