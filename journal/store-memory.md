@@ -56,3 +56,43 @@ The runs of the first group are short, so their amplification and reads mostly s
   stalls, but the smaller memtables cost 26 to 52% more written bytes and more reads. Large state is limited by the disk, so it was removed.
 
 Large epochs still stall. A second flush thread would shorten those stalls, and was not built.
+
+## Benchmarks of the store alone
+
+The machines were AMD EPYC virtual machines with JDK 17 and one virtio disk. [The store](../docs/internals/lsm-store.md#measurements) has the commands.
+
+### State larger than memory
+
+`ScaleModelBenchmark` replays the checker's events against one store, as one of three nodes gets them: the writes of all shards, the
+lookups of a third, and hedges for another third. Hot cards and windows stay in the workers' caches. Each card has about as many entries as at 30 TB. The store
+has 2.55 GB of live bytes, which falls to 2.23 GB as the preload expires. It verifies each value that it reads.
+
+The budgets have the proportions of a node with 2 TB. The page cache was not limited and served the newest small tables, so **block reads** is the figure to expect from the
+device. Figures are per event, over three nodes: the median and range of intervals of 5 million events, from 3 million after the preload on. Each row is one run
+on a busy machine, so CPU times vary by about 20%. [Performance](../docs/reference/performance.md#large-state) has whole clusters.
+
+| Memory | Heap + off-heap, MiB | Intervals | Block reads | Lookups, us | Writes and merges, us |
+|---|---|---|---|---|---|
+| Unlimited | 680 | 4 | 0.45, none from the device | 2.4 | 1.3 |
+| 4.7% | 12 + 102 | 6 | 0.20 (0.19 to 0.22) | 7.5 | 3.2 |
+| 2% | 8 + 41 | 12 | 0.42 (0.41 to 0.46; 0.51 after a restart) | 9.7 | 3.7 |
+| 1.7%, with 80% of the events at favorite merchants | 7 + 30 | 5 | 0.61 (0.58 to 0.66) | 12.5 | 3.5 |
+
+The row for 2% covers a whole retention period, without a write stall. Flushes and merges wrote 2.4 bytes per flushed byte. At the end, the runs took 1.24 bytes per
+live byte. The file kept its peak of 3.16 GB, which was 1.24 times the live bytes of that time and 1.42 times those at the end.
+
+With 128 + 41 MiB, near the end of the preload, 1,032 shards took 8.1 us and 96 shards 6.3 us.
+
+### Start at 2 TB
+
+`LargeStartBenchmark` opens a store with the synthetic metadata of 2.2 TB in 94 shards, with the default heap budget and 28 GiB off the heap.
+It has no lookups, and takes every read from a real file. In one run on an idle machine, with four loading threads:
+
+| | |
+|---|---|
+| Live heap, without memtables | 420 MB |
+| Open for reads and writes after | 1.0 s |
+| Filters loaded after 11 s | 13 of 19 GB |
+| All 23 GB of filters and indexes loaded after | At most 29.4 s |
+
+The smallest runs of the shards with the most lookups load first. Until a run's filter is loaded, each lookup reads one of its blocks.
