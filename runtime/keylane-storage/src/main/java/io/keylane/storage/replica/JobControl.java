@@ -12,7 +12,6 @@ import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -259,11 +258,10 @@ public final class JobControl {
 
     /** Without a placement, the report has version 0, so that the leader sends the current one. */
     public StorageJobReport createReport() {
-
-        CheckpointId highestApplied = job.getShards().stream()
-                .map(ShardReplica::getApplied)
-                .max(Comparator.naturalOrder())
-                .orElse(CheckpointId.INITIAL);
+        CheckpointId highestApplied = CheckpointId.INITIAL;
+        for (ShardReplica shard : job.getShards()) {
+            highestApplied = shard.getApplied().isAfter(highestApplied) ? shard.getApplied() : highestApplied;
+        }
         BitSet laggingShards = findLaggingShards();
         return new StorageJobReport(
                 job.getJobId(),
@@ -271,14 +269,14 @@ public final class JobControl {
                 job.getProgress().getHighestAttempt(),
                 highestApplied,
                 laggingShards.stream().toArray(),
-                job.getShards().stream()
-                        .filter(shard -> laggingShards.get(shard.getIndex())
-                                && (shard.getState() != ShardReplica.State.LIVE
-                                        || job.getProgress().getCommit(shard).isAfter(shard.getCommitted())))
+                laggingShards.stream()
+                        .mapToObj(job.getShards()::get)
+                        .filter(shard -> shard.getState() != ShardReplica.State.LIVE
+                                || job.getProgress().getCommit(shard).isAfter(shard.getCommitted()))
                         .mapToInt(ShardReplica::getIndex)
                         .toArray(),
                 listLargeShards(),
-                findKnownLeads());
+                findKnownLeads(highestApplied));
     }
 
     private List<ShardSize> listLargeShards() {
@@ -293,10 +291,11 @@ public final class JobControl {
         return largeShards;
     }
 
-    private @Nullable KnownLeads findKnownLeads() {
+    private @Nullable KnownLeads findKnownLeads(CheckpointId highestApplied) {
         ShardCommits directed = latestDirective.getCommits();
         CheckpointId common = job.getProgress().getCommonCommit();
-        List<KnownLeads.ShardCommit> laterCommits = job.getShards().stream()
+        List<ShardReplica> candidates = highestApplied.isAfter(common) ? job.getShards() : List.of();
+        List<KnownLeads.ShardCommit> laterCommits = candidates.stream()
                 .filter(shard -> shard.getApplied().isAfter(common)
                         && shard.getApplied().isAfter(directed.getCommit(shard.getIndex())))
                 .map(shard -> new KnownLeads.ShardCommit(shard.getIndex(), shard.getApplied()))

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,10 @@ public final class JobReplica {
     private long deferredSequenceNumber;
 
     private LogRecord.@Nullable JobState loggedState;
+
+    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     public JobReplica(StorageContext context, int jobId) {
         this.context = context;
@@ -150,8 +155,19 @@ public final class JobReplica {
     void addCommonCommit(CheckpointId commit) {
         if (!progress.isCommonCommit(commit)) {
             progress.addCommit(commit);
+            prefetchShards(shards.size(), index -> index);
             shards.forEach(this::commitStagedSegments);
         }
+    }
+
+    /** Overlaps the cache misses that the visits of {@code count} shards would take one after another. */
+    private void prefetchShards(int count, IntUnaryOperator shardIndexes) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            ShardReplica shard = findShard(shardIndexes.applyAsInt(index));
+            sum += shard == null ? 0 : shard.prefetchChain();
+        }
+        prefetchSink = sum;
     }
 
     /** Such segments are aborted, or else part of a chain that two other replicas have acknowledged in the committed attempt. */
@@ -206,6 +222,7 @@ public final class JobReplica {
             return List.of();
         }
         learnLineage(batch);
+        prefetchShards(batch.segments().size(), index -> batch.segments().get(index).shard());
         List<Segment> segments = new ArrayList<>(batch.segments().size());
         for (Segment segment : batch.segments()) {
             ShardReplica shard = findShard(segment.shard());

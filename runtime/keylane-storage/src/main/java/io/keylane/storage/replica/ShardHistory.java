@@ -59,6 +59,11 @@ public final class ShardHistory {
                 .toList();
     }
 
+    /** The caller must consume the result. */
+    long prefetchOutboxes() {
+        return outboxes.size();
+    }
+
     void addSegment(
             CheckpointId checkpoint,
             CheckpointId parent,

@@ -170,6 +170,18 @@ public final class ShardReplica {
         return generation;
     }
 
+    /** Loads what a segment's staging and commit use into the CPU cache. The caller must consume the result. */
+    long prefetchChain() {
+        StagedSegment oldest = staged.peekFirst();
+        return (oldest == null ? 0 : oldest.entryBytes())
+                + generation
+                + peers.size()
+                + deferred.size()
+                + spillFiles.size()
+                + lineage.getCommit().epoch()
+                + history.prefetchOutboxes();
+    }
+
     public boolean acceptsSegments() {
         return state != State.DAMAGED && !isLoggingSuspended;
     }
