@@ -174,6 +174,9 @@ public final class PlacementPlanner {
     }
 
     private void replaceLostReplicas() {
+        if (nodes.stream().noneMatch(StorageNodeView::needsReplacement)) {
+            return;
+        }
         for (int shard : interleaveShards()) {
             int[] shardNodes = getShardNodes(shard);
             for (int node : shardNodes) {
@@ -188,6 +191,10 @@ public final class PlacementPlanner {
     }
 
     private void moveWorkingReplicas(int maxMovesPerNode) {
+        // Most plans find no move, and ordering the shards costs more than this search.
+        if (IntStream.range(0, placement.getShardCount()).allMatch(shard -> findMove(shard) == null)) {
+            return;
+        }
         int[] moveCounts = new int[nodes.size()];
         moves.values().forEach(move -> moveCounts[move.toNode()]++);
         for (int shard : interleaveShards()) {
@@ -216,9 +223,6 @@ public final class PlacementPlanner {
     /** Returns the move from a decommissioned node, or else the improvement that relieves the fullest node; or null. */
     private @Nullable ShardMove findMove(int shard) {
         int[] shardNodes = getShardNodes(shard);
-        boolean isHealthy = Arrays.stream(shardNodes)
-                .mapToObj(nodes::get)
-                .allMatch(node -> node.isAvailable() && !node.laggingShards().contains(shard));
         ShardMove bestMove = null;
         for (int source : shardNodes) {
             int learner = distribution.selectNode(shard, shardNodes, source);
@@ -226,14 +230,20 @@ public final class PlacementPlanner {
                 return new ShardMove(shard, source, learner, false);
             }
             if (learner >= 0
-                    && isHealthy
                     && distribution.isImprovement(shard, shardNodes, source, learner)
+                    && isHealthy(shard)
                     && (bestMove == null
                             || distribution.getWeightSum(source) > distribution.getWeightSum(bestMove.fromNode()))) {
                 bestMove = new ShardMove(shard, source, learner, false);
             }
         }
         return bestMove;
+    }
+
+    private boolean isHealthy(int shard) {
+        return Arrays.stream(getShardNodes(shard))
+                .mapToObj(nodes::get)
+                .allMatch(node -> node.isAvailable() && !node.laggingShards().contains(shard));
     }
 
     private void addMove(ShardMove move) {

@@ -2,7 +2,6 @@ package io.keylane.coordinator.planning;
 
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.Placement;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -99,11 +98,13 @@ final class ReplicaDistribution {
         int bestNode = -1;
         long bestCost = Long.MAX_VALUE;
         for (int node = 0; node < shardCounts.length; node++) {
+            if (containsNode(shardNodes, node)) {
+                continue;
+            }
             long cost = (long) computeOverlap(shardNodes, fromNode, node) << Integer.SIZE | weightSums[node];
             if (cost < bestCost
                     && weightSums[node] + shardWeights[shard] <= maxWeightSums[node]
-                    && isEligible.test(node)
-                    && Arrays.stream(shardNodes).noneMatch(isNode(node))) {
+                    && isEligible.test(node)) {
                 bestNode = node;
                 bestCost = cost;
             }
@@ -119,8 +120,13 @@ final class ReplicaDistribution {
         return gain > 0 || (gain == 0 && weightSums[fromNode] - weightSums[toNode] > toleratedDifference);
     }
 
-    private static IntPredicate isNode(int node) {
-        return other -> other == node;
+    private static boolean containsNode(int[] shardNodes, int node) {
+        for (int other : shardNodes) {
+            if (other == node) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Weighs the replicas that share a host or a zone with {@code node}, apart from that on {@code excludedNode}. */

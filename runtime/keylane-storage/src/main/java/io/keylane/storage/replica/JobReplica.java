@@ -222,7 +222,8 @@ public final class JobReplica {
             return List.of();
         }
         learnLineage(batch);
-        prefetchShards(batch.segments().size(), index -> batch.segments().get(index).shard());
+        prefetchShards(
+                batch.segments().size(), index -> batch.segments().get(index).shard());
         List<Segment> segments = new ArrayList<>(batch.segments().size());
         for (Segment segment : batch.segments()) {
             ShardReplica shard = findShard(segment.shard());
