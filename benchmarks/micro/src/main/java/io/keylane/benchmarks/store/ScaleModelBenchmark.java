@@ -1,10 +1,6 @@
 package io.keylane.benchmarks.store;
 
 import fraudchecker.workload.Workload;
-import io.keylane.protocol.message.RunMessage.RunPage;
-import io.keylane.protocol.message.RunMessage.RunQuery;
-import io.keylane.store.ShardImport;
-import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
 import io.keylane.store.StoreMemory;
@@ -117,16 +113,7 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
     private static void restoreShards(Path sourceDirectory, StateStore target) {
         try (StateStore source =
                 StateStores.open(sourceDirectory, new StoreMemory(16 << 20, 16 << 20), 0, new SimpleMeterRegistry())) {
-            for (long shard : source.listShards()) {
-                try (ShardSnapshot snapshot = source.openSnapshot(shard)) {
-                    ShardImport restore = target.openRestore(shard, snapshot.getPosition(), snapshot.listRuns());
-                    while (!restore.isComplete()) {
-                        RunQuery query = restore.createQueries().get(0);
-                        restore.acceptPage(query, snapshot.readRun(query, RunPage.MAX_BYTES));
-                    }
-                    target.finishImports(List.of(restore));
-                }
-            }
+            StoreCopies.copyShards(source, target, true);
         }
     }
 
