@@ -53,7 +53,8 @@ public final class LargeShardBenchmark implements Callable<Integer> {
         try (StateStore source = openStore("source", 1);
                 StateStore copy = openStore("copy", 1)) {
             timeStep("fill", source, () -> writeEntries(source));
-            timeStep("purge", source, () -> source.purgeShards(List.of((long) SHARD)).join());
+            timeStep("purge", source, () -> source.purgeShards(List.of((long) SHARD))
+                    .join());
             timeStep("copy", copy, () -> StoreCopies.copyShards(source, copy, false));
         }
         deleteStore("source");
@@ -118,7 +119,8 @@ public final class LargeShardBenchmark implements Callable<Integer> {
     }
 
     private static void applySegment(StateStore store, ByteWriter segment, long watermark) {
-        var checkpoint = new CheckpointId(1, store.getPosition(SHARD).checkpoint().epoch() + 1);
+        var checkpoint =
+                new CheckpointId(1, store.getPosition(SHARD).checkpoint().epoch() + 1);
         store.applySegment(SHARD, new ShardPosition(checkpoint, watermark), segment.toByteArray());
         segment.truncate(0);
     }
@@ -131,20 +133,30 @@ public final class LargeShardBenchmark implements Callable<Integer> {
         for (boolean isLast = false; !isLast; page.truncate(0)) {
             byte[] fromKey = Arrays.copyOf(key, key.length + 1);
             isLast = store.scanEntries(SHARD, new ScanRange(fromKey, new byte[0], Integer.MAX_VALUE, 16 << 20), page);
-            for (var reader = new ByteReader(page.getArray(), 0, page.getSize()); reader.getRemainingBytes() > 0; foundCount++) {
+            for (var reader = new ByteReader(page.getArray(), 0, page.getSize());
+                    reader.getRemainingBytes() > 0;
+                    foundCount++) {
                 entry.readEntry(reader);
                 key = Arrays.copyOfRange(page.getArray(), entry.getKeyOffset(), entry.getCellOffset());
                 int index = (int) (entry.getExpiry() - entryCount);
                 if (index % ERASED_ENTRY_INTERVAL == 0
-                        || !Arrays.equals(key, FraudEntries.createProfileKey(index).bytes())
-                        || !Arrays.equals(page.getArray(), entry.getValueOffset(), reader.getPosition(), FraudEntries.createValue(valueBytes, index), 0, valueBytes)) {
+                        || !Arrays.equals(
+                                key, FraudEntries.createProfileKey(index).bytes())
+                        || !Arrays.equals(
+                                page.getArray(),
+                                entry.getValueOffset(),
+                                reader.getPosition(),
+                                FraudEntries.createValue(valueBytes, index),
+                                0,
+                                valueBytes)) {
                     throw new IllegalStateException("The entry with index=%d is wrong or was erased".formatted(index));
                 }
             }
         }
         int expectedCount = entryCount - 1 - (entryCount - 1) / ERASED_ENTRY_INTERVAL;
         if (foundCount != expectedCount) {
-            throw new IllegalStateException("The shard has %d entries, expected %d".formatted(foundCount, expectedCount));
+            throw new IllegalStateException(
+                    "The shard has %d entries, expected %d".formatted(foundCount, expectedCount));
         }
     }
 }
