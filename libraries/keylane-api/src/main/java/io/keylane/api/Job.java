@@ -8,7 +8,7 @@ public interface Job {
     String getName();
 
     /**
-     * Adds the job's sources, operators and sinks to {@code graph}, without I/O.
+     * Adds the job's sources, operators and sinks to {@code graph}, without I/O except to match a topic pattern.
      *
      * <p>Each task builds its own graph, so a function created here is used by one thread only. Equal
      * {@code arguments} must give equal graphs.

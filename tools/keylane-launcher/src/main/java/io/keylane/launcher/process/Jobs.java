@@ -2,6 +2,8 @@ package io.keylane.launcher.process;
 
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.api.connector.LocalPaths;
 import io.keylane.engine.keyed.ArgumentMask;
 import io.keylane.node.StartupException;
@@ -76,9 +78,11 @@ public final class Jobs {
         });
     }
 
-    /** A job refuses its arguments with an {@link IllegalArgumentException}. A {@link LinkageError} names the missing code. Others need their stack trace. */
+    /** A job refuses its arguments with an {@link IllegalArgumentException}, and a connector describes its own failure. A {@link LinkageError} names the missing code. Others need their stack trace. */
     private static String describeFailure(Throwable exception, ArgumentMask mask) {
-        if (exception instanceof IllegalArgumentException) {
+        if (exception instanceof IllegalArgumentException
+                || exception instanceof ConnectorException
+                || exception instanceof ConnectorUnavailableException) {
             return mask.maskValues(String.valueOf(exception.getMessage()));
         }
         if (exception instanceof LinkageError && exception.getMessage() != null) {
