@@ -1,5 +1,6 @@
 package io.keylane.files;
 
+import io.keylane.api.connector.ConnectorException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -18,10 +19,10 @@ import java.util.stream.Collectors;
 
 /**
  * CSV with a header, in UTF-8 or UTF-16, and optionally in gzip. The delimiter is whichever of comma, semicolon, tab and bar gives the
- * header the most columns. An empty cell is null, except in a {@code String}. Rows are numbered as in a spreadsheet.
+ * header the most columns. Spaces around a cell count only inside quotes. An empty cell is null, except in a {@code String}. Rows are numbered as in a spreadsheet.
  */
 public final class CsvFormat implements TableFormat {
-    private static final CsvFactory CSV = new CsvFactory();
+    private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int MAX_NUMBER_LENGTH = 1000;
 
@@ -30,7 +31,12 @@ public final class CsvFormat implements TableFormat {
         CsvRows rows = new CsvRows(file, channel, selectDelimiter(file));
         if (rows.readRow(0) >= 0) {
             rows.columnCount = rows.cells.size();
-            rows.propertiesByIndex = type.matchColumns(file, rows.cells);
+            try {
+                rows.propertiesByIndex = type.matchColumns(file, rows.cells);
+            } catch (ConnectorException exception) {
+                throw new ConnectorException(
+                        exception.getMessage() + ". The first row must be the header, without a title or \"sep=\" line above it", exception);
+            }
         }
         return rows;
     }
@@ -52,7 +58,7 @@ public final class CsvFormat implements TableFormat {
         return selected;
     }
 
-    /** Writes any other text as a string, which the binding then refuses with the field's name. */
+    /** Writes any other value as a string, which the binding then refuses with the field's name. */
     private static void writeCell(String cell, RowType.Property property, JsonGenerator generator) throws IOException {
         String text = cell.strip();
         if (property.valueClass() == String.class) {
@@ -64,13 +70,21 @@ public final class CsvFormat implements TableFormat {
         } else if (property.valueClass() == Boolean.class && (text.equalsIgnoreCase("false") || text.equals("0"))) {
             generator.writeBoolean(false);
         } else if (property.isNumber() && text.length() <= MAX_NUMBER_LENGTH) {
-            try {
-                generator.writeNumber(new BigDecimal(text));
-            } catch (NumberFormatException exception) {
-                generator.writeString(text);
-            }
+            generator.writeNumber(parseNumber(text, property));
         } else {
             generator.writeString(text);
+        }
+    }
+
+    /** Accepts the suffix ".0" for an integer, as pandas writes it. A longer one could be a group of thousands. */
+    private static BigDecimal parseNumber(String text, RowType.Property property) {
+        try {
+            boolean hasZeroSuffix = text.endsWith(".0") && text.length() > 2 && property.valueClass() != BigDecimal.class;
+            return new BigDecimal(hasZeroSuffix ? text.substring(0, text.length() - 2) : text);
+        } catch (NumberFormatException exception) {
+            throw new MalformedBytesException(
+                    "field '%s': the cell is no number such as -1234.5, without grouping, a unit or a decimal comma"
+                            .formatted(property.name()));
         }
     }
 

@@ -42,6 +42,7 @@ class CsvFormatTest {
     @ValueSource(
             strings = {
                 CLEAN,
+                "cardId, amount, declined, time\n 007 , 12.0, true, 1970-01-01T00:00:00Z\n \"é, \"\"b\"\"\n\", -3.0, false, \n",
                 "\uFEFF\r\nTime;Amount;note;Card ID;declined\r\n1970-01-01T00:00:00Z; +012;x;007;TRUE\r\n\r\n;-3;;\"é, \"\"b\"\"\n\";0\r\n;;;;",
                 "\"card_id\"\t\"amount\"\tdeclined\ttime\r007\t\"12\"\t1\t1970-01-01T00:00:00Z\r\"é, \"\"b\"\"\n\"\t-3\tFalse\t"
             })
@@ -61,6 +62,8 @@ class CsvFormatTest {
                 "a,1,true # row 4: the row has 3 cells, but the header has 4",
                 "a,1.5,true, # amount",
                 "a,\"1,000\",true, # amount",
+                "a,1.000,true, # amount",
+                "a,12 EUR,true, # the cell is no number",
                 "a,,true, # amount",
                 "a,1,maybe, # declined",
                 "\"a,1,true, # closing quote"
