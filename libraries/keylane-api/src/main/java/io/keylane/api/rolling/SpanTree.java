@@ -148,15 +148,15 @@ final class SpanTree {
         if (head.rootId == NodeIds.NONE) {
             head.rootId = createEmptyNode(1);
         }
-        List<Span> roots = addBelow(head.rootId, added);
+        List<Span> roots = addBelow(head.rootId, null, added);
         if (roots.size() > 1) {
             head.rootId = head.allocateNodeId(NodeIds.getLevel(head.rootId) + 1);
-            writeNode(head.rootId, roots);
+            storeNode(head.rootId, roots);
         }
     }
 
-    /** Returns the spans that replace that of the node: two if it was split. */
-    private List<Span> addBelow(long nodeId, Span added) {
+    /** Returns the spans that replace {@code former} in the node's parent: two if it was split, and otherwise none for the root. */
+    private List<Span> addBelow(long nodeId, @Nullable Span former, Span added) {
         List<Span> spans = new ArrayList<>(Objects.requireNonNull(loadedNodes.get(nodeId)));
         spans.removeIf(span -> span.maxTime() <= expiredTime);
         int level = NodeIds.getLevel(nodeId);
@@ -166,13 +166,19 @@ final class SpanTree {
         } else if (level == 1 && isAppend) {
             spans.add(added);
         } else if (spans.isEmpty()) {
-            spans.addAll(addBelow(createEmptyNode(level - 1), added));
+            spans.addAll(addBelow(createEmptyNode(level - 1), null, added));
         } else {
             int index = selectChild(spans, added.minTime());
-            spans.addAll(index, addBelow(spans.remove(index).nodeId(), added));
+            Span child = spans.remove(index);
+            spans.addAll(index, addBelow(child.nodeId(), child, added));
         }
         if (spans.size() <= (level == 0 ? MAX_LEAF_POINT_COUNT : MAX_CHILD_COUNT)) {
-            return List.of(writeNode(nodeId, spans));
+            storeNode(nodeId, spans);
+            if (nodeId == head.rootId) {
+                return List.of();
+            }
+            boolean extendsFormer = isAppend && former != null && former.minTime() > expiredTime;
+            return List.of(features.mergeSpans(extendsFormer ? List.of(former, added) : spans, nodeId));
         }
         int splitIndex = isAppend ? spans.size() - 1 : spans.size() / 2;
         return List.of(
@@ -196,8 +202,12 @@ final class SpanTree {
     }
 
     private Span writeNode(long nodeId, List<Span> spans) {
+        storeNode(nodeId, spans);
+        return features.mergeSpans(spans, nodeId);
+    }
+
+    private void storeNode(long nodeId, List<Span> spans) {
         loadedNodes.put(nodeId, spans);
         changedNodes.put(nodeId, spans);
-        return features.mergeSpans(spans, nodeId);
     }
 }
