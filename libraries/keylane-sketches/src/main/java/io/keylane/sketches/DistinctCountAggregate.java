@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A partial is a number of hash tokens and those, or {@link #SKETCH_TAG} and the registers of an UltraLogLog. */
 record DistinctCountAggregate<T>(Function<? super T, @Nullable String> selector) implements RollingAggregate<T, Long> {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
+    private static final EstimateCache ESTIMATES = new EstimateCache();
     private static final int PRECISION = 8;
     private static final int MAX_TOKEN_COUNT = 64;
     private static final int SKETCH_TAG = -1;
@@ -49,7 +50,6 @@ record DistinctCountAggregate<T>(Function<? super T, @Nullable String> selector)
             int count = reader.readByte();
             if (count == SKETCH_TAG) {
                 mergeSketch(UltraLogLog.wrap(reader.readBytes(1 << PRECISION)));
-
             } else {
                 for (int index = 0; index < count; index++) {
                     addToken(reader.readInt());
@@ -98,7 +98,7 @@ record DistinctCountAggregate<T>(Function<? super T, @Nullable String> selector)
         public Long getResult() {
             return sketch == null
                     ? tokenCount
-                    : Math.max(MAX_TOKEN_COUNT + 1, Math.round(sketch.getDistinctCountEstimate()));
+                    : Math.max(MAX_TOKEN_COUNT + 1, Math.round(ESTIMATES.computeEstimate(sketch)));
         }
     }
 }
