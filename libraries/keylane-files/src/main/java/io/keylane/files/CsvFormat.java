@@ -1,12 +1,12 @@
 package io.keylane.files;
 
-import io.keylane.api.connector.ConnectorException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -35,7 +35,9 @@ public final class CsvFormat implements TableFormat {
                 rows.propertiesByIndex = type.matchColumns(file, rows.cells);
             } catch (ConnectorException exception) {
                 throw new ConnectorException(
-                        exception.getMessage() + ". The first row must be the header, without a title or \"sep=\" line above it", exception);
+                        exception.getMessage()
+                                + ". The first row must be the header, without a title or \"sep=\" line above it",
+                        exception);
             }
         }
         return rows;
@@ -79,7 +81,8 @@ public final class CsvFormat implements TableFormat {
     /** Accepts the suffix ".0" for an integer, as pandas writes it. A longer one could be a group of thousands. */
     private static BigDecimal parseNumber(String text, RowType.Property property) {
         try {
-            boolean hasZeroSuffix = text.endsWith(".0") && text.length() > 2 && property.valueClass() != BigDecimal.class;
+            boolean hasZeroSuffix =
+                    text.endsWith(".0") && text.length() > 2 && property.valueClass() != BigDecimal.class;
             return new BigDecimal(hasZeroSuffix ? text.substring(0, text.length() - 2) : text);
         } catch (NumberFormatException exception) {
             throw new MalformedBytesException(

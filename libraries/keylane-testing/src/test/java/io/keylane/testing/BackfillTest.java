@@ -118,6 +118,35 @@ class BackfillTest {
     }
 
     @Test
+    void backfillsSecondStateAfterFirstBackfillWasDropped() {
+        JobHarness harness = JobHarness.builder(createNewJob(List.of(0L, 0L), 10, false))
+                .setPartitionCount(PARTITION_COUNT)
+                .start();
+        harness.addRecords("payments", new Payment(0, "card", 0, 1));
+        harness.endSource("new-history");
+        harness.upgradeJob(createFinalJob());
+        RollingState<Payment> thirdState = declareState("third");
+
+        harness.upgradeJob(new GraphJob(graph -> {
+            DataStream<Payment> payments = readPayments(graph);
+            DataStream<Payment> missed =
+                    Backfill.builder(payments, List.of(0L, 0L)).readRecords(thirdState);
+            keyPayments(addEventTime(payments))
+                    .aggregateRolling(
+                            "third",
+                            thirdState,
+                            keyPayments(missed),
+                            (payment, values) -> createRow("third", payment, values))
+                    .writeTo(Placeholders.createSink());
+            List.of("card", "added").forEach(graph::confirmRemoval);
+        }));
+        harness.runUntilIdle();
+        harness.addRecords("payments", new Payment(1, "card", 1, 2));
+
+        assertThat(harness.getOutput(Row.class)).contains(new Row("third", 1, true, 2, 3));
+    }
+
+    @Test
     void firesTimersWhileHistoryIsUnread() {
         JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
                     DataStream<Payment> payments = readPayments(graph);

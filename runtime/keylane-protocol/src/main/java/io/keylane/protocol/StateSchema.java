@@ -117,6 +117,13 @@ public record StateSchema(
         return schemas;
     }
 
+    public static boolean isBackfillSource(List<StateSchema> schemas, String source) {
+        return schemas.stream()
+                .anyMatch(schema -> schema.missedInput != null
+                        && schema.missedInput.backfill() != null
+                        && schema.missedInput.backfill().sources().contains(source));
+    }
+
     /** Returns the declaration for {@link JobGraph#confirmRemoval}. */
     public static StateSchema confirmRemoval(String name) {
         return new StateSchema(name, "", Kind.TIMERS, "", "", "").markRemoved();

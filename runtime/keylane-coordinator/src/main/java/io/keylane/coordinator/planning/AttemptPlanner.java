@@ -43,7 +43,7 @@ public final class AttemptPlanner {
                                     position.identity());
                     return new Failure(true, message, found.source(), found.partition(), position.offset());
                 } else if (!stored.containsKey(found.source())) {
-                    Failure rename = findRenamedSource(storedPositions, worker, found);
+                    Failure rename = findRenamedSource(job, storedPositions, worker, found);
                     if (rename != null) {
                         return rename;
                     }
@@ -53,11 +53,15 @@ public final class AttemptPlanner {
         return null;
     }
 
-    /** Refuses a new source that would read the input of a missing one again. */
+    /** Refuses a new source that would read the input of a missing one again, unless either belongs to a backfill. */
     private static @Nullable Failure findRenamedSource(
-            List<SourcePosition> storedPositions, WorkerRegistration worker, SourcePosition added) {
+            JobRecord job, List<SourcePosition> storedPositions, WorkerRegistration worker, SourcePosition added) {
+        if (StateSchema.isBackfillSource(worker.schemas(), added.source())) {
+            return null;
+        }
         for (SourcePosition stored : storedPositions) {
             if (stored.identity().equals(added.identity())
+                    && !StateSchema.isBackfillSource(job.storedCatalog().schemas(), stored.source())
                     && worker.startPositions().stream()
                             .noneMatch(position -> position.source().equals(stored.source()))
                     && !worker.schemas().contains(StateSchema.confirmRemoval(stored.source()))) {

@@ -68,8 +68,12 @@ public final class StateImporter {
         this.jobName = jobName;
         this.source = source;
         try {
-            this.positions =
-                    SourceAlignment.alignPositions(sourcePositions, PartitionDiscovery.discoverPartitions(graph));
+            // A backfill that this version adds starts with the job's first attempt.
+            List<SourcePosition> discovered = PartitionDiscovery.discoverPartitions(graph).stream()
+                    .filter(position -> !StateSchema.isBackfillSource(commandSchemas, position.source())
+                            || SourcePosition.countPartitions(sourcePositions, position.source()) > 0)
+                    .toList();
+            this.positions = SourceAlignment.alignPositions(sourcePositions, discovered);
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
