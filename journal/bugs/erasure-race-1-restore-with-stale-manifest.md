@@ -12,6 +12,8 @@ begins its import before that read, so one of them sees the other. If the runs h
 
 - In a bucket, it did not wait. It now waits while the savepoint is incomplete and the job has a pin.
 - In a directory, it waited for the lock, but then compared the manifest with the checkpoint that was listed before. It now reads the list again.
-- A savepoint was not listed before its pin if another machine had one at the same path. No test covers this case.
 
-**Test.** `ConcurrentErasureIT` failed for the first two of these and for the restore, before their fixes.
+A savepoint was also listed before its pin, so that no erasure could fall between the pin and the listing. That entry was omitted if another machine had the same path, and a failed
+command removed it for a concurrent one. The writer now lists the savepoint after its pin, then looks for new erasures, and pins again if it finds one.
+
+**Test.** `ConcurrentErasureIT` erases a key during an upload, between a pin and its listing, and at the start of a restore. Its first version failed for the restore and for both waits, before their fixes.

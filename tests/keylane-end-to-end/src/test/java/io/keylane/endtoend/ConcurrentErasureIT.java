@@ -65,7 +65,7 @@ class ConcurrentErasureIT extends AccountClusterFixture {
         assertThat(exportKeys()).isEqualTo(listKeysFrom(2));
     }
 
-    /** The savepoint in the bucket has a checkpoint from before the deletion. The other one is listed, and may have none yet. */
+    /** Both savepoints have pinned a checkpoint before the deletion. The coordinators list only that in the bucket. */
     private void eraseKeyDuringSavepoints(long key, Path directorySavepoint) throws Exception {
         var uploadStart = new CompletableFuture<Boolean>();
         server.setHook((objectKey, isWrite) -> {
@@ -74,21 +74,23 @@ class ConcurrentErasureIT extends AccountClusterFixture {
                 uploadPermit.join();
             }
         });
+        Path fingerprintFile = Files.createFile(directory.resolveSibling("fingerprint"));
+        environment.put(OffsetSource.FINGERPRINT_FILE_VARIABLE, fingerprintFile.toString());
+        RunningCommand directoryWriter = startCommand("savepoint create --portable", directorySavepoint);
+        Keylane.waitUntil("a checkpoint is pinned", () -> client.describeErasureScope(BulkJob.NAME).hasPin());
         RunningCommand bucketWriter = startCommand("savepoint create", BUCKET_SAVEPOINT);
-        RunningCommand directoryWriter = startCommand("savepoint create", directorySavepoint);
-        Keylane.waitUntil("the directory is listed", () -> client.listSavepoints(BulkJob.NAME).stream()
-                .anyMatch(location -> !location.path().equals(BUCKET_SAVEPOINT)));
-        directoryWriter.sendSignal("STOP");
         Keylane.waitUntil("an upload has started", uploadStart::isDone);
 
         RunningCommand erasure = startCommand("state erase --no-wait", BulkJob.OPERATOR, key);
-        waitUntilBlocked(erasure, "another command that ");
-        directoryWriter.sendSignal("CONT");
-        directoryWriter.requireSuccess();
-        waitUntilBlocked(erasure, "another command that writes " + BUCKET_SAVEPOINT);
+        Keylane.waitUntil(
+                "the erasure waits or has ended",
+                () -> !erasure.process.isAlive()
+                        || contentOf(erasure.logFile.toFile()).contains("another command that writes " + BUCKET_SAVEPOINT));
         uploadPermit.complete(true);
         bucketWriter.requireSuccess();
         erasure.requireSuccess();
+        Files.delete(fingerprintFile);
+        directoryWriter.requireSuccess();
     }
 
     /** The whole erasure runs after the restore has read the manifest, and before the coordinators know that restore. */
@@ -103,13 +105,6 @@ class ConcurrentErasureIT extends AccountClusterFixture {
         runCommand("state erase --no-wait", BulkJob.OPERATOR, key).requireSuccess();
         restore.join().sendSignal("CONT");
         restore.join().requireSuccess();
-    }
-
-    private static void waitUntilBlocked(RunningCommand command, String waitReason) {
-        Keylane.waitUntil(
-                "the command waits for " + waitReason,
-                () -> !command.process.isAlive()
-                        || contentOf(command.logFile.toFile()).contains(waitReason));
     }
 
     private RunningCommand startCommand(String command, Object... arguments) throws IOException {

@@ -9,16 +9,33 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.time.Duration;
+import io.keylane.admin.Polling;
 import java.util.stream.LongStream;
 
 /** Emits the offsets below {@code endOffset} from one partition that never ends, at 20,000 per second. */
 record OffsetSource(long endOffset) implements Source<Long> {
+    /** If this environment variable names a file, the source has fingerprints, which block until that file is deleted. */
+    static final String FINGERPRINT_FILE_VARIABLE = "FINGERPRINT_FILE";
+
     private static final int RECORDS_PER_TICK = 200;
     private static final long TICK_MILLIS = 10;
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
         return List.of(new PartitionOffset(0, "offsets", 0));
+    }
+
+    @Override
+    public Optional<String> computeFingerprint(PartitionOffset offset) {
+        return Optional.ofNullable(System.getenv(FINGERPRINT_FILE_VARIABLE)).map(name -> {
+            Path file = Path.of(name);
+            Polling.waitUntil(Duration.ofMinutes(5), () -> Files.notExists(file));
+            return Long.toString(offset.offset());
+        });
     }
 
     @Override

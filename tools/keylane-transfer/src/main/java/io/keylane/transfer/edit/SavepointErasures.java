@@ -96,7 +96,7 @@ record SavepointErasures(
         return allMatchedIndexes;
     }
 
-    /** Returns the current locations of the savepoints that are listed now. One that is listed later has a later checkpoint. */
+    /** Returns the current locations of the savepoints that are listed now. The writer of any other finds the erasure, and saves a later checkpoint. */
     private List<SavepointLocation> waitForWriters(Set<String> unreachedSavepoints) {
         var registered = new RegisteredSavepoints(client, jobName);
         List<SavepointLocation> locations = new ArrayList<>();

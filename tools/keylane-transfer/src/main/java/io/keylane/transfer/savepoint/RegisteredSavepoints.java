@@ -5,7 +5,6 @@ import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.storage.object.ObjectStoreException;
-import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,28 +16,6 @@ import org.jspecify.annotations.Nullable;
 public record RegisteredSavepoints(ClusterClient client, String jobName) {
     public List<SavepointLocation> listLocations() {
         return client.listSavepoints(jobName);
-    }
-
-    /**
-     * Lists a savepoint before its checkpoint is pinned, so an erasure either precedes that checkpoint or finds the savepoint. Closing the result
-     * removes the entry, unless {@link #registerSavepoint} has replaced it.
-     */
-    Closeable announceSavepoint(SavepointStorage storage) throws IOException {
-        String jobInstanceId = client.describeOutput().instanceId();
-        String hostName = storage.getHostName();
-        if (jobInstanceId.isEmpty()
-                || findLocations(storage).stream()
-                        .anyMatch(location -> location.host().equals(hostName))) {
-            return () -> {};
-        }
-        registerSavepoint(storage, jobInstanceId, CheckpointId.INITIAL);
-        return () -> {
-            if (storage.readManifestBytes() == null) {
-                findLocations(storage).stream()
-                        .filter(location -> location.checkpoint().equals(CheckpointId.INITIAL))
-                        .forEach(location -> client.registerSavepoint(location, false));
-            }
-        };
     }
 
     void registerSavepoint(SavepointStorage storage, String jobInstanceId, CheckpointId checkpoint) throws IOException {

@@ -14,6 +14,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import io.keylane.coordinator.admin.ErasureStatus;
+import io.keylane.admin.ClusterUnavailableException;
 import org.jspecify.annotations.Nullable;
 
 /** Saves one checkpoint while the job continues. It reuses the runs of an interrupted command. */
@@ -25,6 +29,9 @@ public final class SavepointWriter {
     private final @Nullable SavepointBase base;
     private final @Nullable Path workDirectory;
     private final AtomicLong copiedBytes = new AtomicLong();
+
+    /** The erasures whose deletions precede the next pin. */
+    private Set<String> knownErasureIds = Set.of();
 
     /**
      * The savepoint shares the unchanged runs of that in {@code baseStorage}. Each {@link TransferAssistant} of {@code
@@ -52,8 +59,8 @@ public final class SavepointWriter {
 
     /** With a {@code portableGraph}, it stores the fingerprints of the offsets in that job's sources. */
     public SavepointManifest writeSavepoint(@Nullable JobGraph portableGraph) throws IOException {
-        try (SavepointUpdate.Creation creation = storage.beginCreation(base);
-                var unused = new RegisteredSavepoints(client, client.getStatus().job()).announceSavepoint(storage)) {
+        knownErasureIds = listErasureIds();
+        try (SavepointUpdate.Creation creation = storage.beginCreation(base)) {
             return PinnedScan.runScan(client, scanner -> {
                 SavepointManifest manifest = copyCheckpoint(scanner.getCheckpoint(), creation, portableGraph);
                 // An erasure waits for the pin, and then needs the manifest.
@@ -78,6 +85,7 @@ public final class SavepointWriter {
                 portableGraph == null ? null : OffsetFingerprint.computeFingerprints(portableGraph, pin.positions());
         // Before the first run, because an interrupted savepoint holds state too.
         new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
+        requireNoNewErasure(pin.checkpoint());
         creation.transfer().shareBaseRuns();
         long creationEpochMillis = System.currentTimeMillis();
         var plan = new TransferPlan(
@@ -106,6 +114,23 @@ public final class SavepointWriter {
                 pin.formerPartitionCounts(),
                 null,
                 fingerprints);
+    }
+
+    /**
+     * An erasure registers itself and then lists the savepoints. A savepoint does the reverse, so one of them finds the other.
+     * The exception makes {@link PinnedScan} pin a later checkpoint.
+     */
+    private void requireNoNewErasure(CheckpointId checkpoint) {
+        Set<String> earlierIds = knownErasureIds;
+        knownErasureIds = listErasureIds();
+        if (!earlierIds.containsAll(knownErasureIds)) {
+            throw new ClusterUnavailableException(
+                    "Checkpoint %s may have keys that were erased meanwhile: repeat the command".formatted(checkpoint));
+        }
+    }
+
+    private Set<String> listErasureIds() {
+        return client.getStatus().erasures().stream().map(ErasureStatus::erasureId).collect(Collectors.toSet());
     }
 
     private DownloadedShards copyShards(TransferPlan plan, RunTransfer transfer) throws IOException {
