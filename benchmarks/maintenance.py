@@ -74,7 +74,11 @@ class Cluster:
         return sum(float(line.split()[-1]) for line in lines if line.startswith("keylane_" + metric_name))
 
     def sum_digested_bytes(self) -> float:
-        return sum(self.read_metric(name, "storage_digested_bytes_total") for name in ("storage-1", "storage-2"))
+        """Returns NaN while --kills has ended a peer."""
+        try:
+            return sum(self.read_metric(name, "storage_digested_bytes_total") for name in ("storage-1", "storage-2"))
+        except OSError:
+            return float("nan")
 
     def get_status(self) -> Any:
         return json.loads(self.run_keylane("status", "--json"))

@@ -77,7 +77,8 @@ class ConcurrentErasureIT extends AccountClusterFixture {
         Path fingerprintFile = Files.createFile(directory.resolveSibling("fingerprint"));
         environment.put(OffsetSource.FINGERPRINT_FILE_VARIABLE, fingerprintFile.toString());
         RunningCommand directoryWriter = startCommand("savepoint create --portable", directorySavepoint);
-        Keylane.waitUntil("a checkpoint is pinned", () -> client.describeErasureScope(BulkJob.NAME).hasPin());
+        Keylane.waitUntil("a checkpoint is pinned", () -> client.describeErasureScope(BulkJob.NAME)
+                .hasPin());
         RunningCommand bucketWriter = startCommand("savepoint create", BUCKET_SAVEPOINT);
         Keylane.waitUntil("an upload has started", uploadStart::isDone);
 
@@ -85,7 +86,8 @@ class ConcurrentErasureIT extends AccountClusterFixture {
         Keylane.waitUntil(
                 "the erasure waits or has ended",
                 () -> !erasure.process.isAlive()
-                        || contentOf(erasure.logFile.toFile()).contains("another command that writes " + BUCKET_SAVEPOINT));
+                        || contentOf(erasure.logFile.toFile())
+                                .contains("another command that writes " + BUCKET_SAVEPOINT));
         uploadPermit.complete(true);
         bucketWriter.requireSuccess();
         erasure.requireSuccess();

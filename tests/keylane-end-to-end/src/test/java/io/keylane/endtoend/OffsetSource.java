@@ -1,19 +1,19 @@
 package io.keylane.endtoend;
 
+import io.keylane.admin.Polling;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.time.Duration;
-import io.keylane.admin.Polling;
 import java.util.stream.LongStream;
 
 /** Emits the offsets below {@code endOffset} from one partition that never ends, at 20,000 per second. */

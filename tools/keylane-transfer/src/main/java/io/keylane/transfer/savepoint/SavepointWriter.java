@@ -1,9 +1,11 @@
 package io.keylane.transfer.savepoint;
 
 import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
+import io.keylane.coordinator.admin.ErasureStatus;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
@@ -13,11 +15,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import io.keylane.coordinator.admin.ErasureStatus;
-import io.keylane.admin.ClusterUnavailableException;
 import org.jspecify.annotations.Nullable;
 
 /** Saves one checkpoint while the job continues. It reuses the runs of an interrupted command. */
@@ -130,7 +130,9 @@ public final class SavepointWriter {
     }
 
     private Set<String> listErasureIds() {
-        return client.getStatus().erasures().stream().map(ErasureStatus::erasureId).collect(Collectors.toSet());
+        return client.getStatus().erasures().stream()
+                .map(ErasureStatus::erasureId)
+                .collect(Collectors.toSet());
     }
 
     private DownloadedShards copyShards(TransferPlan plan, RunTransfer transfer) throws IOException {
