@@ -52,6 +52,8 @@ final class JvmOptions {
             // Less inlining halves the compiler's CPU time and shortens each recompilation (journal/worker-cpu.md).
             options.addAll(List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120"));
         }
+        // An event loop is one long method call, which would stay interpreted for minutes (journal/fixed-costs.md).
+        options.add("-XX:Tier3BackEdgeThreshold=4000");
         if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(selectCollector(node.role()));
         }

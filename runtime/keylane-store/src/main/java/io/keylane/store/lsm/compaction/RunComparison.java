@@ -99,8 +99,10 @@ public final class RunComparison {
     }
 
     private static boolean haveEqualValues(SortedCursor left, SortedCursor right) {
-        if (!left.isPresent() || !right.isPresent()) {
-            return left.isPresent() == right.isPresent();
+        boolean isLeftPresent = left.isPresent();
+        boolean isRightPresent = right.isPresent();
+        if (!isLeftPresent || !isRightPresent) {
+            return isLeftPresent == isRightPresent;
         }
         left.loadValue();
         right.loadValue();
@@ -114,14 +116,20 @@ public final class RunComparison {
     }
 
     private boolean hasValue(List<Run> runs, SortedCursor entry) {
+        long hash = hasher.hashKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
+        List<Run> candidates = new ArrayList<>();
+        for (Run run : runs) {
+            if (run.mayContainKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength(), hash)) {
+                candidates.add(run);
+            }
+        }
+        if (candidates.isEmpty()) {
+            return false;
+        }
+        lookupCount++;
         byte[] key = Arrays.copyOfRange(
                 entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
-        long hash = hasher.hashKey(key, 0, key.length);
-        Run[] candidates = runs.stream()
-                .filter(run -> run.mayContainKey(key, 0, key.length, hash))
-                .toArray(Run[]::new);
-        lookupCount += candidates.length > 0 ? 1 : 0;
-        List<RunCursor> cursors = RunCursor.openCursors(candidates, key, key);
+        List<RunCursor> cursors = RunCursor.openCursors(candidates.toArray(new Run[0]), key, key);
         cursors.forEach(cursor -> cursor.raiseReclaimedExpiry(
                 Math.max(reclaimedExpiry, cursor.getRun().getReclaimedExpiry())));
         SortedCursor found = new CursorMerger(cursors).findNext();
