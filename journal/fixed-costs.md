@@ -45,3 +45,70 @@ Paired within the second run: one node has the options, and its peer is the cont
 
 - A segment whose parent is several epochs back, so that an unchanged shard needs none. It changes the chain, repair and the agreed flush epochs, and gains nothing at the headline's rate.
 - An interval above 100 ms while the phases leave room under 250 ms. It spends the slack for slow machines.
+
+## Second round
+
+On an idle 32-core machine, `idle --seconds 40` used 1.30 cores in one run: storage nodes 0.54, workers 0.52 and coordinators 0.23.
+The compilers took 0.30 of that, and the storage nodes' main loops 0.22.
+
+### The interval stayed at its minimum
+
+The headline with 2 million cards and 12 million events, one run each on that machine, in us per event:
+
+| `checkpoint.interval` | Checkpoints | Storage main loops; apply | Coordinators | Workers | p99, ms |
+|---|---|---|---|---|---|
+| `auto` | 1,177 | 2.73; 1.73 | 1.40 | 13.4 | 196 |
+| 100 ms | 440 | 2.30; 1.37 | 0.89 | 12.9 | 239 |
+
+So a checkpoint costs about 35 ms of CPU time. With `auto`, most seconds had a p99 of 150 to 170 ms, yet the interval stayed near 30 ms. The first three seconds of the load were slow, and
+they decided the 99th percentile of the next 1,000 checkpoints. Any fault or step of the load had that effect for about 50 s.
+
+| Rule | Verdict |
+|---|---|
+| A shorter window | Not built: it had [oscillated](production-conditions.md#the-interval) with the bursts of timers. |
+| No decrease unless the last 20 checkpoints were slow too | Not built: while the stall is in the window, each outlier lowers the interval, and nothing raises it. |
+| **The median of the tails of three periods of 12 s, or the latest checkpoint if that is slower** | Chosen. Sustained slowness shortens the interval as fast as before. A tail of few checkpoints counts once it recurs, up to 12 s later than before. |
+
+The price is latency: a job now spends the slack that the rule always permitted, so a fault finds a longer interval.
+
+### Compiler and collector options
+
+Paired nodes in one cluster on three saturated cores: 40,000 events/s for 60 s, 400,000 cards, 208 key groups. Figures are seconds of CPU time, without and with the options: the compilers since
+the start, and the other threads in the last 45 s. Equal nodes differ by about 5%. Each row is one run.
+
+| Options | Node | Compilers | Other threads |
+|---|---|---|---|
+| `Tier4` thresholds 8 times as high | Storage | 14.4 to 9.0 | 9.8 to 11.5 |
+| The same | Worker | 20.4 to 12.2 | 16.7 to 19.1 |
+| `CompileThresholdScaling=0.2` | Storage | 10.2 to 16.0 | 8.7 to 8.2 |
+| The same | Worker | 14.8 to 21.6 | 14.1 to 13.4 |
+| `MaxInlineLevel=5`, no recursive inlining | Storage | 14.4 to 13.6 | 9.8 to 10.0 |
+| The same | Worker | 16.1 to 15.0 | 13.9 to 13.6 |
+| The JVM's default inlining | Storage | 11.1 to 20.0 | 8.6 to 8.1 |
+| No tiered compilation | Storage | 11.1 to 9.0 | 8.6 to 10.3 |
+| Parallel collector | Storage | 10.2 to 9.8 | 8.7 to 8.6 |
+| C2 instead of only C1 | Follower | 2.6 to 10.2 | 1.6 to 1.8 |
+| No customized method handles, at 10,000 events/s | Worker | 15.2 to 15.2 | 9.5 to 10.3 |
+
+None was adopted. Higher thresholds leave the main loops in profiled C1 code, which costs more within about two minutes than the compiler saves. Class-data sharing was not tried, because it shortens only
+class loading; JDK 17 has no cache of compiled code.
+
+**Adopted: `Tier3BackEdgeThreshold=4000`.** An event loop is one call whose loop the JVM compiles after 60,000 iterations, which takes minutes. In minutes 2 and 3 of one run, those two methods had 1.1% and 1.3% of the samples
+of two storage nodes, and 0.2% on the third, which had the option.
+
+### Work per shard, and wake-ups
+
+At 10,000 events/s with 1,032 shards and 60 ms checkpoints, on nodes of one cluster. Figures are ms of profile samples in 40 s unless stated.
+
+| Change | Measured part | Without | With | Verdict |
+|---|---|---|---|---|
+| A loop prefetches the shards of a stage request | Appending | 470, 487 | 307 | Kept |
+| Likewise before a commit | Committing | 264, 232 | 160 | Kept |
+| A report visits the shards once instead of three times | Reports | 90, 85 | 48 | Kept |
+| The applier prefetches segments and shard objects | Apply thread, in 45 s | 790, 800 | 790 | Not kept |
+| The read tick is cancelled when no read is open, and a reader starts only after all sockets were read | Main loop's wake-ups per second | 737 | 723 | Not kept |
+| The placement planner orders shards only if one must move | The leader's CPU time over a follower's, in separate runs | 3.2 | 2.8 | Kept |
+
+The guess was that the read tick wakes the main loop 500 times a second. Reads arrive in only about 125 batches per second, and most wake-ups are those of the latency injector.
+
+**A checkpoint's cost still grows with the shards.** Omitting empty segments stays unbuilt: by estimate it saves 0.05 of the idle cluster's cores, and nothing at the headline's rate.

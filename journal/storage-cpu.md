@@ -174,3 +174,36 @@ benchmarks/run headline --sampled --rate 70000 --seconds 45 --workload-set cards
 Higher `Tier4InvocationThreshold`, `Tier4CompileThreshold` and `Tier4BackEdgeThreshold` values are not measured yet. They could only reduce the cost of the warm-up.
 
 The coordinators used 0.28 cores, half of it on their main loops. Planning an unchanged placement took about 3% of their time.
+
+## A run of five minutes
+
+A tenth of the headline on three busy cores, so fixed costs and compilation weigh ten times as much. Shares are of the three nodes' CPU samples, in one verified run.
+
+```sh
+benchmarks/run headline --sampled --seed 13 --rate 30000 --seconds 300 --workers 1 --tasks-per-worker 2 \
+  --workload-set cards=200000 --workload-set merchants=20000 --workload-set event_time_rate=20000 \
+  --set job.key-groups=104 --set storage.cache=68MiB --set checkpoint.interval=80ms --set worker.state-cache=24MiB \
+  --set storage.log-retention-size=100MiB --set storage.log-flush-size=200MiB
+```
+
+| Minute of the process | Main loop | Flush | Readers | Apply | Run copies | Merges | Compilers |
+|---|---|---|---|---|---|---|---|
+| 2 | 29% | 18% | 14% | 8% | 1% | Under 1% | 20% |
+| 4 | 28% | 16% | 15% | 8% | 10% | 3% | 11% |
+| 6 | 29% | 17% | 17% | 8% | 8% | 3% | 8% |
+
+Compilation is a warm-up cost of about 19 s per node. At the headline's full size it was 0.8 of 10.3 us per event in the first 40 s. [JVM options](fixed-costs.md#compiler-and-collector-options) do not lower the sum.
+
+**Copying merged runs saves no CPU time.** The comparison merges the local runs anyway, and alone costs each consumer as much as the merge costs the producer. With `storage.copy-runs=false`, a second run without the profiler took 23.6
+instead of 24.6 s per node in its last two minutes, while the worker took 1.5% less. The default stays, because repairs and savepoints skip runs with equal content hashes, and their cost without copies was not measured.
+The comparison now probes filters without a stream or a copy of the key. That lookup had 1.3% of the samples; the gain was not measured.
+
+**The flush did not respond to tuning.** Three builds replayed the same 10.8 million logged entries in lockstep in one JVM, three times after a warm-up:
+
+| Build | ns per entry |
+|---|---|
+| Unchanged | 282, 292, 289 |
+| Entries prefetched before the sort loads their keys | 273, 279, 277 |
+| Also one copy of key suffix and cell, and none of the previous key | 270, 286, 276 |
+
+Neither was kept: the unchanged apply path differed by 5 to 8% between those builds.

@@ -27,7 +27,12 @@ class JvmOptionsTest {
     void omitsDefaultsThatConflictWithUserOptions() throws IOException {
         List<String> userOptions = List.of("-XX:+UseG1GC", "-Xmx200m");
         assertThat(JvmOptions.selectOptions(describeWorker("128MiB"), 1, userOptions))
-                .containsExactly("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120", "-XX:Tier3BackEdgeThreshold=4000", "-XX:+UseG1GC", "-Xmx200m");
+                .containsExactly(
+                        "-XX:InlineSmallCode=800",
+                        "-XX:FreqInlineSize=120",
+                        "-XX:Tier3BackEdgeThreshold=4000",
+                        "-XX:+UseG1GC",
+                        "-Xmx200m");
     }
 
     @Test
