@@ -58,6 +58,21 @@ When the replay fails again, the leader permits those three at that step, and ke
 
 Exports and savepoints stay refused. They would have to contain the log, in a format that erasure, encryption and restore all support.
 
+## The gap of a move
+
+`slow-machines` with both defaults on 32 idle cores: three alternating runs of 40 s, with sampled verification.
+
+| | `quiet` | `lost-worker` | Ratio; target 2 |
+|---|---|---|---|
+| The median partition's p99, ms | 184, 178, 177 | 276, 320, 253 | |
+| Its longest latency, ms | 223, 206, 215 | 564, 590, 446 | 2.53, 2.87, 2.07 |
+| The longest gap of any partition, ms | 195, 162, 158 | 1,854, 1,918, 1,825 | |
+
+The workers had the assignment 31 to 49 ms after the failure was detected. The move back to the returning worker also raised the longest latency, to between 358 and 450 ms.
+In the simulation, the first commit follows a move after 13 ms, so the protocol does not explain the rest. **The cause is not determined.**
+
+Wrong guess: that reads which storage fences before the assignment arrives wait for their retry timeout. With that delay at 30 ms, repeating them at once changed nothing in the simulation, and was not kept.
+
 ## Negative read latencies
 
 A full read request leaves before the flush that sets its batch's start time, so its response can arrive before that time. The latency now counts as 0.

@@ -34,6 +34,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.assertj.core.api.Assertions;
 
@@ -160,9 +161,16 @@ final class SlowMachinesCluster {
         workers.add(machine);
         WorkerSettings settings = WorkerSettings.createDefault(TaskLimits.createDefault(1 << 22))
                 .withResources(threadCount, Long.MAX_VALUE);
-        PreparedJob job = PreparedJob.prepareJob(new PaymentJob(input, machine, recordNanos), List.of(), taskCount);
+        Supplier<PreparedJob> prepareJob =
+                () -> PreparedJob.prepareJob(new PaymentJob(input, machine, recordNanos), List.of(), taskCount);
         var worker = new Worker(
-                node, CustomJobCluster.COORDINATORS, job, settings, new SimpleMeterRegistry(), Assertions::fail);
+                node,
+                CustomJobCluster.COORDINATORS,
+                prepareJob.get(),
+                prepareJob.get(),
+                settings,
+                new SimpleMeterRegistry(),
+                Assertions::fail);
         node.getMainLoop().execute(worker::start);
     }
 

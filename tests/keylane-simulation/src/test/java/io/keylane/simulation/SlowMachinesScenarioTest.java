@@ -3,12 +3,15 @@ package io.keylane.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CheckpointMode;
+import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import io.keylane.protocol.message.Message;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.simulation.fault.MachineStalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,15 +66,10 @@ class SlowMachinesScenarioTest {
     @Test
     void delaysNoOtherPartitionWhileOneWorkerCommitsSlowly() {
         var cluster = new SlowMachinesCluster(1, CheckpointMode.ELASTIC, Duration.ofMillis(30), 4, 1, 1000);
-        SimulatedNetwork network = cluster.simulation.getNetwork();
-        network.addInterceptor((senderName, receiverName, message) -> {
-            if (!receiverName.equals("worker-00") || !(message instanceof WorkerDirective)) {
-                return message;
-            }
-            cluster.simulation.schedule(
-                    Duration.ofMillis(750).toNanos(), () -> network.deliverMessage(senderName, receiverName, message));
-            return null;
-        });
+        delayMessages(
+                cluster,
+                Duration.ofMillis(750),
+                (receiverName, message) -> receiverName.equals("worker-00") && message instanceof WorkerDirective);
         var uncommittedMillis = new LongSummaryStatistics();
 
         cluster.runWithInput(
@@ -100,6 +98,35 @@ class SlowMachinesScenarioTest {
         assertThat(cluster.input.countUnreadOffsets(0)).isGreaterThan(partitionRate);
         assertThat(unreadCounts.getMax()).as("unread records of another worker").isLessThan(partitionRate / 10);
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
+    /** Storage refuses the reads of the previous attempt until the assignment arrives. */
+    @Test
+    void delaysOtherPartitionsOnlyUntilAssignmentOfMoveArrives() {
+        var cluster = new SlowMachinesCluster(1, CheckpointMode.ELASTIC, 4, 2, 8000);
+        cluster.runWithInput(ONE_SECOND, () -> {});
+        delayMessages(cluster, Duration.ofMillis(30), (receiverName, message) -> message instanceof Assignment);
+        cluster.workers.get(0).scheduleStall(0, STALLED_DURATION.toNanos());
+        var uncommittedMillis = new LongSummaryStatistics();
+
+        cluster.runWithInput(
+                Duration.ofMillis(2500), () -> uncommittedMillis.accept(cluster.computeMedianUncommittedMillis()));
+
+        assertThat(cluster.getJobRecord().attempt().isContinuation()).isTrue();
+        assertThat(uncommittedMillis.getMax()).isLessThan(220);
+    }
+
+    private static void delayMessages(
+            SlowMachinesCluster cluster, Duration delay, BiPredicate<String, Message> filter) {
+        SimulatedNetwork network = cluster.simulation.getNetwork();
+        network.addInterceptor((senderName, receiverName, message) -> {
+            if (!filter.test(receiverName, message)) {
+                return message;
+            }
+            cluster.simulation.schedule(
+                    delay.toNanos(), () -> network.deliverMessage(senderName, receiverName, message));
+            return null;
+        });
     }
 
     private static void scheduleStalls(List<MachineStalls> machines, double[] stolenShares) {
