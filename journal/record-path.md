@@ -125,6 +125,53 @@ The hot key has 80% of these events. **Only the reads have clearly fallen.** The
 - **Task threads slow each other down**, since a saturated one takes twice the time of `TaskBenchmark`. Three benchmarks in one process took 6.2 to 6.4 us, and one alone 6.4. Encoding, compression and Kafka explain about 1.5 us of that gap; the rest is unexplained.
 - `UseAVX=2`, against stalls after masked stores: +1.5%.
 
+## A third pass: the hot key's thread
+
+### Where the limit is
+
+Single verified runs of `hot-key-peak --sampled --workload-set cards=1000000`, 14 or 18 s of input, on an idle AMD EPYC machine with 32 cores. The hot key has 80% of the events.
+
+| Case | Events/s | The busiest task thread |
+|---|---|---|
+| One card, whose task also reads its partition | 285,000 | 98% busy |
+| `coordinator.rebalance-delay=3s`, so another task reads it | 351,000, with the seconds before the change | 94%, at about 310,000 records/s |
+| That, with the JVM's default inlining | 344,000 | 94%; the compiler takes 2.0 instead of 0.8 us per event |
+| One merchant, `coordinator.rebalance-delay=3s` | 484,000; about 520,000 after its two changes | Not saturated in the samples |
+
+So the card needs 2.5 instead of 3.2 us per record on a thread that only decodes and runs it. Its profile is as flat as the others: no method has 3%.
+
+### Changes
+
+`TaskBenchmark` was patched to encode scores as JSON for Kafka, and its builds took turns on one core of a busy Intel Xeon machine. Equal builds differed by 0.8 and 2.4%. All checksums were equal.
+
+- **Hot:** 98% of the events on one card, read by another task, without merchants and without the time of reading. 120 turns of 30,000 events.
+- **Standard:** 2 million cards. **Small tasks:** 25 tasks of 200 events/s.
+
+| Change, against the row above | Hot | Allocated bytes |
+|---|---|---|
+| Consecutive records of a key share its objects (`RecentKey`) | -0.9% | -100 |
+| The key keeps the storage key of its value state, and a lookup pins a shared one once | -4.8% | -31 |
+| Output reserves two bytes for each length, so it is not moved twice; no view for a key's partition | -2.4% | -144 |
+| One comparison replaces the limit checks of small effects | -2.1% | |
+| Blocked records in a typed array, which is copied for the prefetch without loading a record | -3.6% | -10 |
+| An output with one consumer calls it directly | +0.4% | |
+| **Product** | **-13%** | -293 |
+
+On the standard workload, the first three rows gave -2.9% and all six -4.1%. On small tasks, all six gave -0.2%.
+Those gained 2.9% and 900 bytes from fixed costs: young objects are renewed per 64 invocations instead of several times per round, and an epoch's table of timer changes starts with 64 slots instead of 1,024.
+
+### Wrong guesses
+
+| Guess | Result |
+|---|---|
+| One-digit numbers in `JsonWriter`, and a fused `writeSizedBytes` | -0.7%, within the noise; not kept |
+| Allocation stalls on this processor, so prefetch further | -3.8% with a hot card, then +2.5% on the standard workload |
+| Masked vector stores delay the loads of short copies | `UseAVX=2` +1.9%; `ArrayOperationPartialInlineSize=0` +2.6% |
+| Many tasks have a few large fixed costs | With 2 workers of 50 tasks, staging takes 9% of the task threads, hot-key sampling 2% and flow control 2%. The rest is the usual steps per record, at a third of their speed. |
+| Local chunks should bypass the main loop | The exchange was about a fifth of the main loops there, which is 3% of the workers. Not built. |
+
+The default inlining (-4.6%), the parallel collector (-5.4%) and a young generation of 64 MiB (-3.5%) each helped in one series. They were not adopted, for the compiler's time and the pauses.
+
 ## Seed 720625
 
 This seed of `TaskPropertyTest` once did not drain an epoch within 30 simulated minutes. All timers of one key joined that epoch, and each scanned its collection, one entry per 40 ms.
@@ -135,7 +182,7 @@ The seed stopped stalling through other changes, so it proves nothing about that
 
 ## Next steps
 
-1. **The hot partition.** Separate its reader within a second instead of 30, and keep the decoded value while a key's queue runs.
+1. **The hot partition.** Separate its reader within seconds instead of 30, which raises its rate by a quarter. Hand the outbox over without a copy (2.7% of that thread).
 2. **Many tasks.** The tasks of one thread could share one cache, epoch queue and outbox, so that their batches are large.
 3. **One task structure.** Only the output edge is typed. `ChainedTask` still wraps one `Task` per fragment.
 4. **One memory pool** with one rollback rule. Not started.

@@ -4,6 +4,7 @@ import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.kafka.publish.OutputRecord;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,10 @@ public final class KafkaRecordWriter {
 
     /** Writes the bytes that {@code encoder}, such as {@code serializer::write}, appends for {@code key}. */
     public <K> void writeKey(K key, BiConsumer<? super K, ByteWriter> encoder) {
-        keyLength = writeField(KEY_TAG, key, encoder);
+        output.writeByte(KEY_TAG);
+        int start = output.beginSized();
+        encoder.accept(key, output);
+        keyLength = output.endSized(start);
         keyEnd = output.getSize();
         keyObject = key;
     }
@@ -76,7 +80,10 @@ public final class KafkaRecordWriter {
 
     /** Writes the bytes that {@code encoder}, such as {@code serializer::write}, appends for {@code value}. */
     public <V> void writeValue(V value, BiConsumer<? super V, ByteWriter> encoder) {
-        valueLength = writeField(VALUE_TAG, value, encoder);
+        output.writeByte(VALUE_TAG);
+        int start = output.beginLongSized();
+        encoder.accept(value, output);
+        valueLength = output.endLongSized(start);
         valueEnd = output.getSize();
         valueObject = value;
     }
@@ -126,6 +133,9 @@ public final class KafkaRecordWriter {
     }
 
     int selectPartition(RecordPartitioner partitioner) {
+        if (hasKey() && !partitioner.hasUserPartitioner()) {
+            return partitioner.selectKeyPartition(Arrays.copyOfRange(output.getArray(), keyEnd - keyLength, keyEnd));
+        }
         return partitioner.selectPartition(viewRecord(), keyObject, valueObject);
     }
 
@@ -146,13 +156,5 @@ public final class KafkaRecordWriter {
     void writePartition(int partition) {
         output.writeByte(PARTITION_TAG);
         output.writeVarLong(partition);
-    }
-
-    /** Returns the length of the field's bytes. */
-    private <V> int writeField(byte tag, V value, BiConsumer<? super V, ByteWriter> encoder) {
-        output.writeByte(tag);
-        int start = output.beginSized();
-        encoder.accept(value, output);
-        return output.endSized(start);
     }
 }

@@ -46,6 +46,11 @@ final class RecordPartitioner {
         return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
     }
 
+    /** Returns the partition of {@code key} if there is no user's partitioner. */
+    int selectKeyPartition(byte[] key) {
+        return hashKey(key, partitionCount);
+    }
+
     boolean hasUserPartitioner() {
         return partitioner != null;
     }
@@ -69,7 +74,7 @@ final class RecordPartitioner {
             return partition;
         }
         if (key != null) {
-            return hashKey(key, partitionCount);
+            return selectKeyPartition(key);
         }
         if (remainingStickyBytes <= 0) {
             stickyPartition = ThreadLocalRandom.current().nextInt(partitionCount);

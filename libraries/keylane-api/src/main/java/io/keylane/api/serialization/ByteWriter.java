@@ -143,6 +143,24 @@ public final class ByteWriter {
         return size;
     }
 
+    /** Like {@link #beginSized}, but the section is not moved if it has 128 to 16,383 bytes. {@link #endLongSized} ends it. */
+    public int beginLongSized() {
+        ensureCapacity(2);
+        size += 2;
+        return size;
+    }
+
+    /** Like {@link #endSized}, for the result of {@link #beginLongSized}. Both give the same bytes. */
+    public int endLongSized(int start) {
+        int length = size - start;
+        if (length < 0x80 || length >= 0x4000) {
+            return moveSized(start, 2);
+        }
+        array[start - 2] = (byte) (length | 0x80);
+        array[start - 1] = (byte) (length >>> 7);
+        return length;
+    }
+
     /** Writes the length prefix of the section that starts at {@code start}, and returns that length. */
     public int endSized(int start) {
         int length = size - start;
@@ -150,10 +168,16 @@ public final class ByteWriter {
             array[start - 1] = (byte) length;
             return length;
         }
-        int extraByteCount = (31 - Integer.numberOfLeadingZeros(length)) / 7;
+        return moveSized(start, 1);
+    }
+
+    /** Ends a section whose length prefix does not have the size {@code reservedByteCount}. */
+    private int moveSized(int start, int reservedByteCount) {
+        int length = size - start;
+        int extraByteCount = (31 - Integer.numberOfLeadingZeros(length | 1)) / 7 + 1 - reservedByteCount;
         ensureCapacity(MAX_VAR_LONG_BYTES);
         System.arraycopy(array, start, array, start + extraByteCount, length);
-        size = start - 1;
+        size = start - reservedByteCount;
         writeVarLongBytes(length);
         size += length;
         return length;

@@ -60,6 +60,12 @@ class ByteWriterTest {
         ByteWriter expected = new ByteWriter();
         expected.writeSizedBytes(content, 0, length);
         assertThat(writer.toByteArray()).isEqualTo(expected.toByteArray());
+
+        ByteWriter longWriter = new ByteWriter(0);
+        int longStart = longWriter.beginLongSized();
+        longWriter.writeBytes(content);
+        assertThat(longWriter.endLongSized(longStart)).isEqualTo(length);
+        assertThat(longWriter.toByteArray()).isEqualTo(expected.toByteArray());
     }
 
     @Test

@@ -47,6 +47,11 @@ public final class LargeRecordBudget {
         return effectBytes > minRecordBytes;
     }
 
+    /** Returns the largest effects that need no reservation. */
+    public long getMaxUnreservedBytes() {
+        return minRecordBytes;
+    }
+
     /** Raises {@code reservation} to {@code byteCount}. A sole one has only the limits of one record. After a refusal, all are refused. */
     public synchronized boolean tryReserve(Reservation reservation, long byteCount) {
         if (reservation.byteCount == 0) {

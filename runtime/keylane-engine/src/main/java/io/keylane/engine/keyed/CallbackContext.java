@@ -33,14 +33,22 @@ import org.jspecify.annotations.Nullable;
 /** The context that a callback receives. It collects the callback's effects in a {@link WriteSet}. */
 final class CallbackContext extends RequestReader implements KeyContext<Object> {
     private final ByteWriter valueWriter = new ByteWriter();
+    private final long smallEffectBytes;
 
     CallbackContext(StateLoader loader, FunctionServices services, ActiveCall activeCall) {
         super(loader, services, activeCall);
+        smallEffectBytes = WriteSet.computeSmallBytes(services.budget, services.largeRecords);
     }
 
     @Override
     public <V> void put(ValueState<V> state, V value) {
-        putValue(writeStateKey(state), value);
+        OperatorKey key = getInvocation().key;
+        BoundState<V> bound = key.findValueState(state);
+        if (bound == null) {
+            putValue(writeStateKey(state), value);
+        } else {
+            putValue(bound, key.valueKey, key.valueKey.length, value);
+        }
     }
 
     @Override
@@ -256,18 +264,34 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public void emit(Object record) {
-        if (!getInvocation().isShadow) {
-            getInvocation().key.operator.output.emit(record);
-            SizeLimits.checkOutputSize(getWriteSet().output.getSize());
-            reserveMemory();
+        Invocation invocation = getInvocation();
+        if (!invocation.isShadow) {
+            invocation.key.operator.output.emit(record);
+            checkOutput();
         }
     }
 
     @Override
     public <S> void emit(SideOutput<S> tag, S record) {
-        if (!getInvocation().isShadow) {
-            getInvocation().key.operator.output.emit(tag, record);
-            SizeLimits.checkOutputSize(getWriteSet().output.getSize());
+        Invocation invocation = getInvocation();
+        if (!invocation.isShadow) {
+            invocation.key.operator.output.emit(tag, record);
+            checkOutput();
+        }
+    }
+
+    private void checkOutput() {
+        WriteSet writeSet = getWriteSet();
+        SizeLimits.checkOutputSize(writeSet.output.getSize());
+        if (!writeSet.isSmall(smallEffectBytes)) {
+            reserveMemory();
+        }
+    }
+
+    /** Follows the last callback of an invocation. */
+    void checkEffects(WriteSet writeSet) {
+        if (!writeSet.isSmall(smallEffectBytes)) {
+            writeSet.checkSize(services.budget);
             reserveMemory();
         }
     }
@@ -303,7 +327,12 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         putValue(writeStateKey(state), accumulator);
     }
 
+    /** The storage key is in {@code keyWriter}. */
     private <V> void putValue(BoundState<V> bound, V value) {
+        putValue(bound, keyWriter.getArray(), keyWriter.getSize(), value);
+    }
+
+    private <V> void putValue(BoundState<V> bound, byte[] storageKey, int keyLength, V value) {
         State<V> state = bound.state();
         valueWriter.truncate(0);
         bound.valueSerializer().write(Objects.requireNonNull(value, "value"), valueWriter);
@@ -314,7 +343,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
                     Math.max(expiry, Long.MIN_VALUE + state.getTtlMillis()) - state.getTtlMillis());
         }
         Entries.writeCell(
-                beginEntry(),
+                beginEntry(storageKey, keyLength),
                 valueWriter.getArray(),
                 0,
                 valueWriter.getSize(),
@@ -323,8 +352,11 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     private ByteWriter beginEntry() {
-        byte[] key = keyWriter.getArray();
-        return getWriteSet().beginEntry(key, keyWriter.getSize(), services.collections.isTracked(key[0]));
+        return beginEntry(keyWriter.getArray(), keyWriter.getSize());
+    }
+
+    private ByteWriter beginEntry(byte[] storageKey, int keyLength) {
+        return getWriteSet().beginEntry(storageKey, keyLength, services.collections.isTracked(storageKey[0]));
     }
 
     private void writeDelete() {
@@ -333,8 +365,11 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     private void checkGrowth() {
-        getWriteSet().checkGrowth(services.budget);
-        reserveMemory();
+        WriteSet writeSet = getWriteSet();
+        if (!writeSet.isSmall(smallEffectBytes)) {
+            writeSet.checkGrowth(services.budget);
+            reserveMemory();
+        }
     }
 
     private void changeTimer(long timeMillis, String tag, boolean isSet) {

@@ -86,8 +86,7 @@ final class FunctionRunner {
             try {
                 callback.run(context);
                 if (invocation.callback == null) {
-                    writeSet.checkSize(context.services.budget);
-                    context.reserveMemory();
+                    context.checkEffects(writeSet);
                 }
                 if (invocation.deferredWork != null) {
                     invocation.deferredWork.interceptCallback();

@@ -3,7 +3,6 @@ package io.keylane.engine.keyed;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.protocol.format.StorageKeys;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -60,7 +59,7 @@ final class KeyQueue {
 
     // Most keys never have a second record or timer. Unlike those of a linked list, the loads of an array's records
     // overlap.
-    private @Nullable ArrayDeque<Invocation> laterRecords;
+    private @Nullable RecordQueue laterRecords;
     private @Nullable TreeMap<byte[], Invocation> laterTimers;
 
     KeyQueue(OperatorKey key) {
@@ -94,13 +93,20 @@ final class KeyQueue {
         return (firstTimer == null ? 0 : 1) + (laterTimers == null ? 0 : laterTimers.size());
     }
 
-    /** Adds the invocations that will probably run next to {@code batch}, until it has {@code maxSize} elements. */
-    void collectInvocations(List<Invocation> batch, int maxSize) {
+    /** Stores the invocations that will probably run next in {@code batch}, from {@code startIndex} on. Returns the index after them. */
+    int collectInvocations(Invocation[] batch, int startIndex) {
+        int endIndex = startIndex;
         Invocation next = peekInvocation();
         if (next != null && next != firstRecord) {
-            batch.add(next);
+            batch[endIndex++] = next;
         }
-        visitBlockedRecords(record -> batch.size() < maxSize && record.outstandingReadCount == 0 && batch.add(record));
+        if (firstRecord != null && endIndex < batch.length) {
+            batch[endIndex++] = firstRecord;
+            if (laterRecords != null) {
+                endIndex += laterRecords.copyFirstRecords(batch, endIndex);
+            }
+        }
+        return endIndex;
     }
 
     void addRecord(Invocation record) {
@@ -115,14 +121,16 @@ final class KeyQueue {
             return;
         }
         if (laterRecords == null) {
-            laterRecords = new ArrayDeque<>();
+            laterRecords = new RecordQueue();
         }
         laterRecords.addLast(record);
     }
 
     /** Returns whether there are blocked records, and the first and the last belong to the same epoch. */
     boolean hasSingleEpoch() {
-        return firstRecord != null && (laterRecords == null || firstRecord.epoch == laterRecords.getLast().epoch);
+        return firstRecord != null
+                && (laterRecords == null
+                        || firstRecord.epoch == laterRecords.getRecord(laterRecords.getSize() - 1).epoch);
     }
 
     boolean hasFlow(int flowIndex) {
@@ -154,7 +162,8 @@ final class KeyQueue {
     private @Nullable Invocation visitBlockedRecords(Predicate<Invocation> visitor) {
         Invocation accepted = firstRecord != null && visitor.test(firstRecord) ? firstRecord : null;
         if (accepted != null && laterRecords != null) {
-            for (Invocation record : laterRecords) {
+            for (int index = 0; index < laterRecords.getSize(); index++) {
+                Invocation record = laterRecords.getRecord(index);
                 if (!visitor.test(record)) {
                     break;
                 }
@@ -236,7 +245,7 @@ final class KeyQueue {
             firstRecord = null;
         } else {
             firstRecord = laterRecords.removeFirst();
-            if (laterRecords.isEmpty()) {
+            if (laterRecords.getSize() == 0) {
                 laterRecords = null;
             }
         }

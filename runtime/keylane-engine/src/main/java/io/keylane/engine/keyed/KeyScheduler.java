@@ -1,10 +1,8 @@
 package io.keylane.engine.keyed;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -116,14 +114,15 @@ final class KeyScheduler {
 
     /** Prefetches for the first ready queues, and returns their number. */
     private int prefetchReadyQueues() {
-        List<Invocation> readyBatch = new ArrayList<>(BATCH_SIZE);
+        Invocation[] readyBatch = new Invocation[BATCH_SIZE];
+        int batchSize = 0;
         int queueCount = 0;
         for (Iterator<KeyQueue> iterator = readyQueues.iterator();
-                iterator.hasNext() && readyBatch.size() < BATCH_SIZE;
+                iterator.hasNext() && batchSize < BATCH_SIZE;
                 queueCount++) {
-            iterator.next().collectInvocations(readyBatch, BATCH_SIZE);
+            batchSize = iterator.next().collectInvocations(readyBatch, batchSize);
         }
-        loader.prefetchEntries(readyBatch.toArray(new Invocation[0]), 0, readyBatch.size());
+        loader.prefetchEntries(readyBatch, 0, batchSize);
 
         return queueCount;
     }

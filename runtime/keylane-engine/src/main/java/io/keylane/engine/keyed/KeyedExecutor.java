@@ -29,6 +29,9 @@ public final class KeyedExecutor {
     /** The buffers of a write set never shrink. */
     static final int MAX_REUSED_WRITE_SET_BYTES = 4 << 20;
 
+    /** A round of few records would spend more on the renewal than it saves. */
+    private static final int MIN_INVOCATIONS_PER_RENEWAL = 64;
+
     /** Is told of progress. */
     public interface Listener {
         /** A read has returned or a key has become ready, so more work may be able to run. */
@@ -70,6 +73,10 @@ public final class KeyedExecutor {
     private final OrderedOutputs outputs;
     private List<HeldBatch> heldBatches = new ArrayList<>();
     private int heldRecordCount;
+
+    /** The invocations that have started since the objects of {@link ActiveCall} were renewed. */
+    private int startedCount;
+
     private WriteSet spareWriteSet = new WriteSet();
 
     public KeyedExecutor(
@@ -120,6 +127,7 @@ public final class KeyedExecutor {
 
     /** Runs the body of a record or timer. Its reads start with {@link #startReads}. */
     void startInvocation(Invocation invocation, Object key) {
+        startedCount++;
         pendingWork.addInvocation(invocation);
         runner.runBody(invocation, key);
     }
@@ -127,8 +135,11 @@ public final class KeyedExecutor {
     public void startReads() {
         loader.lookUpRequests();
         keyTimers.awaitAdmittedTimers();
-        runner.renewFrames();
-        scheduler.renewSpareQueue();
+        if (startedCount >= MIN_INVOCATIONS_PER_RENEWAL) {
+            startedCount = 0;
+            runner.renewFrames();
+            scheduler.renewSpareQueue();
+        }
         loader.renewCellReader();
     }
 

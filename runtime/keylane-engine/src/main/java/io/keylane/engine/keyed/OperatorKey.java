@@ -1,15 +1,26 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.state.State;
+import io.keylane.engine.keyed.KeyedOperator.BoundState;
 import io.keylane.protocol.KeyReport;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One key of one operator. */
 public final class OperatorKey {
+    private static final byte[] NO_BYTES = {};
+
     final KeyedOperator operator;
     final byte[] bytes;
     final int shard;
     private final int hash;
+
+    /** The value state that was last read, with its storage key and that key's cache hash. */
+    @Nullable
+    BoundState<?> valueState;
+
+    byte[] valueKey = NO_BYTES;
+    int valueKeyHash;
 
     /** {@code keyHash} is the result of {@code KeyGroups.hashKey}. */
     public OperatorKey(KeyedOperator operator, byte[] bytes, int keyHash, int keyGroupCount) {
@@ -22,6 +33,16 @@ public final class OperatorKey {
 
     public int getKeyGroup() {
         return shard;
+    }
+
+    /** Returns {@code valueState} if it belongs to {@code state}. */
+    @SuppressWarnings("unchecked") // It has the type of its state.
+    <V> @Nullable BoundState<V> findValueState(State<V> state) {
+        return valueState != null && valueState.state() == state ? (BoundState<V>) valueState : null;
+    }
+
+    public boolean hasBytes(byte[] array, int offset, int length) {
+        return Arrays.equals(bytes, 0, bytes.length, array, offset, offset + length);
     }
 
     KeyReport createReport(long recordsPerSecond, int queueLength, long drainMillis, boolean isSlow) {

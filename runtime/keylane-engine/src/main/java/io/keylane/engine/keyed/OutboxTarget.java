@@ -74,10 +74,10 @@ public final class OutboxTarget {
     public <T> void writeRecord(BiConsumer<T, ByteWriter> encoder, T record) {
         ByteWriter writer = getWriter();
         int oldSize = writer.getSize();
-        int start = writer.beginSized();
+        int start = writer.beginLongSized();
         try {
             encoder.accept(record, writer);
-            SizeLimits.checkValueSize("output record", writer.endSized(start));
+            SizeLimits.checkValueSize("output record", writer.endLongSized(start));
         } catch (Throwable exception) {
             writer.truncate(oldSize);
             throw exception;

@@ -16,6 +16,7 @@ import io.keylane.api.state.PageRequest;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.keyed.KeyedOperator.BoundState;
 import io.keylane.protocol.TtlHistory;
 import io.keylane.protocol.format.StorageKeys;
@@ -41,7 +42,15 @@ class RequestReader implements StateReader {
 
     @Override
     public final <V> StateFuture<V> read(ValueState<V> state) {
-        return requestEntry(writeStateKey(state));
+        OperatorKey key = getInvocation().key;
+        BoundState<V> bound = key.findValueState(state);
+        if (bound == null) {
+            bound = writeStateKey(state);
+            key.valueState = bound;
+            key.valueKey = keyWriter.toByteArray();
+            key.valueKeyHash = StateCache.hashKey(keyWriter.getArray(), 0, keyWriter.getSize());
+        }
+        return requestEntry(bound, key.valueKey, key.valueKeyHash);
     }
 
     @Override
@@ -174,14 +183,15 @@ class RequestReader implements StateReader {
     }
 
     private <V> StateFuture<V> requestEntry(BoundState<V> state) {
+        byte[] storageKey = keyWriter.toByteArray();
+        return requestEntry(state, storageKey, StateCache.hashKey(storageKey, 0, storageKey.length));
+    }
+
+    private <V> StateFuture<V> requestEntry(BoundState<V> state, byte[] storageKey, int hash) {
         SizeLimits.checkReadCount(++getInvocation().pointReadCount, services.budget.getMaxReadCount());
 
         return loader.requestEntry(
-                getInvocation(),
-                activeCall.findWriteSet(),
-                keyWriter.toByteArray(),
-                state.valueSerializer(),
-                state.ttl());
+                getInvocation(), activeCall.findWriteSet(), storageKey, hash, state.valueSerializer(), state.ttl());
     }
 
     private void checkOutsideHandler() {

@@ -76,7 +76,18 @@ final class StateLoader {
 
     <V> StateFuture<V> requestEntry(
             Invocation invocation, @Nullable WriteSet writeSet, byte[] key, Serializer<V> serializer, TtlHistory ttl) {
-        StateRead<V> read = new StateRead<>(this, invocation, key, serializer, ttl);
+        return requestEntry(invocation, writeSet, key, StateCache.hashKey(key, 0, key.length), serializer, ttl);
+    }
+
+    /** {@code hash} is the result of {@link StateCache#hashKey}. Several reads may share {@code key}. */
+    <V> StateFuture<V> requestEntry(
+            Invocation invocation,
+            @Nullable WriteSet writeSet,
+            byte[] key,
+            int hash,
+            Serializer<V> serializer,
+            TtlHistory ttl) {
+        StateRead<V> read = new StateRead<>(this, invocation, key, hash, serializer, ttl);
         invocation.lastRead = read;
         byte[] ownCell = writeSet == null ? null : writeSet.findCell(key);
         if (ownCell != null) {
@@ -99,9 +110,11 @@ final class StateLoader {
         }
         cache.prefetchEntries(hashes, requestedReads.size());
         FetchBatch batch = null;
+        byte[] pinnedKey = null;
         for (int index = 0; index < requestedReads.size(); index++) {
             StateRead<?> read = requestedReads.get(index);
-            if (cache.pinEntry(read.hash, read.key)) {
+            if (read.key == pinnedKey || cache.pinEntry(read.hash, read.key)) {
+                pinnedKey = read.key;
                 read.status = StateRead.Status.CACHED;
             } else if (cache.hasDeletedPrefix(read.key)) {
                 read.status = StateRead.Status.DELETED;
@@ -261,7 +274,9 @@ final class StateLoader {
 
     /** Keeps the reader young, and releases its last cell; see {@link ActiveCall}. */
     void renewCellReader() {
-        cellReader = new ByteReader(new byte[0]);
+        if (cellReader.getArray().length > 0) {
+            cellReader = new ByteReader(new byte[0]);
+        }
     }
 
     long getReleasedFetchCount() {

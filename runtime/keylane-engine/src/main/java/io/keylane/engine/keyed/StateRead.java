@@ -2,7 +2,6 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
-import io.keylane.engine.cache.StateCache;
 import io.keylane.protocol.TtlHistory;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +44,14 @@ final class StateRead<V> implements StateFuture<V> {
     private final Serializer<V> serializer;
     private final int callbackCountAtRequest;
 
-    StateRead(StateLoader loader, Invocation invocation, byte[] key, Serializer<V> serializer, TtlHistory ttl) {
+    StateRead(
+            StateLoader loader, Invocation invocation, byte[] key, int hash, Serializer<V> serializer, TtlHistory ttl) {
         this.ttl = ttl;
         this.loader = loader;
         this.invocation = invocation;
         this.key = key;
         this.serializer = serializer;
-        hash = StateCache.hashKey(key, 0, key.length);
+        this.hash = hash;
 
         previousRead = invocation.lastRead;
         callbackCountAtRequest = invocation.callbackCount;

@@ -100,6 +100,24 @@ final class WriteSet {
         timerBytes += timerKey.length + TimerChanges.MAX_ENTRY_OVERHEAD_BYTES;
     }
 
+    /** Returns the argument of {@link #isSmall}. */
+    static long computeSmallBytes(EffectBudget budget, LargeRecordBudget largeRecords) {
+        return Math.min(
+                Math.min(
+                        Math.min(budget.getMaxWriteBytes(), Segment.MAX_ENTRIES_BYTES),
+                        EffectBudget.computeOverheadBytes(budget.getMaxWriteCount(true), true)),
+                largeRecords.getMaxUnreservedBytes() / DEDUPLICATION_FACTOR);
+    }
+
+    /** If true, {@link #checkGrowth}, {@link #checkSize} and {@link #tryReserveMemory} would succeed without an effect. */
+    boolean isSmall(long smallBytes) {
+        return reservation == null
+                && (long) getStateBytes()
+                                + output.getSize()
+                                + EffectBudget.computeOverheadBytes((long) entryCount + timerChanges.size(), true)
+                        <= smallBytes;
+    }
+
     /** Like {@link #checkSize}, but allows a quarter more after a check, so that frequent calls take linear time. */
     void checkGrowth(EffectBudget budget) {
         if (hasGrownSince(deduplicatedBytes)) {

@@ -4,9 +4,11 @@ import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.keyed.OperatorKey;
 import io.keylane.engine.keyed.SizeLimits;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serializes one keyed record at a time, in the format of chunks.
@@ -60,6 +62,11 @@ public final class ChunkRecordEncoder {
         chunk.writeVarLong(partition + 1L);
         chunk.writeVarLong(offset + 1);
         chunk.writeSizedBytes(writer.getArray(), keyLength, writer.getSize() - keyLength);
+    }
+
+    @Nullable
+    OperatorKey findKey(RecentKey recentKey) {
+        return recentKey.findKey(writer.getArray(), 0, keyLength);
     }
 
     byte[] copyKey() {

@@ -30,6 +30,9 @@ public final class RecordRouter {
         private final KeyedOperator operator;
         private final boolean isLossless;
         private final boolean sharesObjects;
+        private final boolean hasImmutableKeys;
+        private RecentKey recentKey = new RecentKey();
+        private int recentKeyUseCount;
 
         private Route(int index, KeyedOperator operator) {
             this.index = index;
@@ -37,7 +40,16 @@ public final class RecordRouter {
             Serializer<?> keys = operator.getOperation().keySerializer();
             Serializer<?> records = operator.getOperation().recordSerializer();
             isLossless = keys.isLossless() && records.isLossless();
-            sharesObjects = isLossless && keys.isImmutable() && records.isImmutable();
+            hasImmutableKeys = keys.isImmutable();
+            sharesObjects = isLossless && hasImmutableKeys && records.isImmutable();
+        }
+
+        private RecentKey getRecentKey() {
+            if (++recentKeyUseCount == RecentKey.MAX_USE_COUNT) {
+                recentKeyUseCount = 0;
+                recentKey = new RecentKey();
+            }
+            return recentKey;
         }
     }
 
@@ -90,10 +102,16 @@ public final class RecordRouter {
         if (hasDeadLetters && !route.isLossless) {
             encoder.checkReadable(operation);
         }
-        int keyHash = encoder.getKeyHash();
-        int owner = keyGroupOwners[keyHash % keyGroupOwners.length];
+        RecentKey recentKey = route.getRecentKey();
+        OperatorKey operatorKey = encoder.findKey(recentKey);
+        int keyHash = operatorKey == null ? encoder.getKeyHash() : 0;
+        int owner = operatorKey == null ? keyGroupOwners[keyHash % keyGroupOwners.length] : taskIndex;
         if (owner == taskIndex && route.sharesObjects) {
-            OperatorKey operatorKey = createKey(route.operator, encoder.copyKey(), keyHash);
+            if (operatorKey == null) {
+                operatorKey = new OperatorKey(route.operator, encoder.copyKey(), keyHash, keyGroupOwners.length);
+                recentKey.setKey(operatorKey, null);
+            }
+            recordCountsByKeyGroup[operatorKey.getKeyGroup()]++;
             localRecords.add(new LocalRecord(
                     new Invocation(
                             operatorKey,
@@ -148,26 +166,36 @@ public final class RecordRouter {
     /** Admits the next record of a chunk. */
     void admitRecord(ByteReader chunk, Epoch epoch, int senderIndex) {
         int start = chunk.getPosition();
-        KeyedOperator operator = routes.get(chunk.readVarInt()).operator;
+        Route route = routes.get(chunk.readVarInt());
+        KeyedOperator operator = route.operator;
         Operation.Process<Object, Object, Object> operation = operator.getOperation();
-        byte[] keyBytes = chunk.readSizedBytes();
-        int keyOffset = chunk.getPosition() - keyBytes.length;
+        int keyLength = chunk.readVarInt();
+        int keyOffset = chunk.skipBytes(keyLength);
         int partition = chunk.readVarInt() - 1;
         long offset = chunk.readVarLong() - 1;
         int recordLength = chunk.readVarInt();
         int recordOffset = chunk.skipBytes(recordLength);
         byte[] origin = hasOrigins ? chunk.readSizedBytes() : null;
-        ByteReader reader = new ByteReader(chunk.getArray(), keyOffset, keyBytes.length);
-        Object key;
+        RecentKey recentKey = route.getRecentKey();
+        OperatorKey operatorKey = recentKey.findKey(chunk.getArray(), keyOffset, keyLength);
+        Object key = operatorKey == null ? null : recentKey.findDecodedKey();
+        ByteReader reader = new ByteReader(chunk.getArray(), keyOffset, keyLength);
         Object input;
         try {
-            key = operation.keySerializer().read(reader);
+            key = key == null ? operation.keySerializer().read(reader) : key;
             input = operation.recordSerializer().read(reader.reset(chunk.getArray(), recordOffset, recordLength));
         } catch (Throwable exception) {
             throw new OperatorException(operation.name(), operator.locateRecord(partition, offset), exception);
         }
-        OperatorKey operatorKey =
-                createKey(operator, keyBytes, KeyGroups.hashKey(chunk.getArray(), keyOffset, keyBytes.length));
+        if (operatorKey == null) {
+            operatorKey = new OperatorKey(
+                    operator,
+                    Arrays.copyOfRange(chunk.getArray(), keyOffset, keyOffset + keyLength),
+                    KeyGroups.hashKey(chunk.getArray(), keyOffset, keyLength),
+                    keyGroupOwners.length);
+        }
+        recentKey.setKey(operatorKey, route.hasImmutableKeys ? key : null);
+        recordCountsByKeyGroup[operatorKey.getKeyGroup()]++;
         Invocation invocation =
                 new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start);
         invocation.setOrigin(origin);
@@ -175,13 +203,6 @@ public final class RecordRouter {
             invocation.setInputBytes(Arrays.copyOfRange(chunk.getArray(), recordOffset, recordOffset + recordLength));
         }
         window.addRecord(invocation, key);
-    }
-
-    /** Also counts a record of the key. */
-    private OperatorKey createKey(KeyedOperator operator, byte[] keyBytes, int keyHash) {
-        OperatorKey key = new OperatorKey(operator, keyBytes, keyHash, keyGroupOwners.length);
-        recordCountsByKeyGroup[key.getKeyGroup()]++;
-        return key;
     }
 
     public long getRecordCount(int keyGroup) {

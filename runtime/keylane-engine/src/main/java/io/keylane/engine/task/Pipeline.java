@@ -17,9 +17,7 @@ import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.protocol.StateCatalog;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -94,7 +92,7 @@ final class Pipeline {
             beginRecord.run();
             output.emit(record);
         };
-        sources.addSource(graph, source, new FanOut(List.of(consumer), Map.of(), List.of()), (input, failure) -> {
+        sources.addSource(graph, source, new FanOut(consumer, Map.of(), record -> {}), (input, failure) -> {
             beginRecord.run();
             return handler.handleFailure(input, failure);
         });
@@ -121,18 +119,25 @@ final class Pipeline {
 
     private Output<Object> createOutput(GraphNode node, DeadLetterScope inputScope) {
         DeadLetterScope scope = inputScope.passNode(graph, node);
-        List<Consumer<Object>> mainConsumers = new ArrayList<>();
-        Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers = new HashMap<>();
+        Consumer<Object> mainConsumer = null;
+        Map<SideOutput<?>, Consumer<Object>> sideConsumers = new HashMap<>();
         for (GraphNode child : graph.getNodes()) {
             for (GraphNode.Edge input : child.inputs()) {
                 if (input.node().index() == node.index()) {
                     SideOutput<?> tag = input.sideOutput();
-                    (tag == null ? mainConsumers : sideConsumers.computeIfAbsent(tag, unused -> new ArrayList<>()))
-                            .add(getConsumer(child, scope));
+                    Consumer<Object> consumer = getConsumer(child, scope);
+                    if (tag == null) {
+                        mainConsumer = mainConsumer == null ? consumer : mainConsumer.andThen(consumer);
+                    } else {
+                        sideConsumers.merge(tag, consumer, Consumer::andThen);
+                    }
                 }
             }
         }
-        return new FanOut(mainConsumers, sideConsumers, List.of(record -> failures.countRecord(RecordOutcome.DROPPED)));
+        return new FanOut(
+                Objects.requireNonNullElse(mainConsumer, record -> {}),
+                sideConsumers,
+                record -> failures.countRecord(RecordOutcome.DROPPED));
     }
 
     /** The inputs of a union share what follows it, if they have the same dead letters. */
@@ -195,27 +200,25 @@ final class Pipeline {
         return failures.guardStep(node, scope, record -> outboxTarget.writeRecord(encoder, record));
     }
 
-    /** {@code defaultSideConsumers} receive the side outputs that the graph does not use. */
+    /** {@code defaultSideConsumer} receives the side outputs that the graph does not use. */
     private record FanOut(
-            List<Consumer<Object>> mainConsumers,
-            Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers,
-            List<Consumer<Object>> defaultSideConsumers)
+            Consumer<Object> mainConsumer,
+            Map<SideOutput<?>, Consumer<Object>> sideConsumers,
+            Consumer<Object> defaultSideConsumer)
             implements Output<Object> {
+
         @Override
         public void emit(Object record) {
-            emitTo(mainConsumers, record);
+            mainConsumer.accept(checkRecord(record));
         }
 
         @Override
         public <S> void emit(SideOutput<S> tag, S record) {
-            emitTo(sideConsumers.getOrDefault(tag, defaultSideConsumers), record);
+            sideConsumers.getOrDefault(tag, defaultSideConsumer).accept(checkRecord(record));
         }
 
-        private static void emitTo(List<Consumer<Object>> consumers, Object record) {
-            Objects.requireNonNull(record, "A function emitted a null record");
-            for (int index = 0; index < consumers.size(); index++) {
-                consumers.get(index).accept(record);
-            }
+        private static Object checkRecord(Object record) {
+            return Objects.requireNonNull(record, "A function emitted a null record");
         }
     }
 }

@@ -16,6 +16,7 @@ public final class TimerChanges {
     public static final int MAX_ENTRY_OVERHEAD_BYTES = 4;
 
     private static final int RECENT_SLOT_COUNT = 1024;
+    private static final int INITIAL_SLOT_COUNT = 64;
     private static final int INITIAL_CAPACITY = 16;
     private static final int CHANGE_OVERHEAD_BYTES = 2 * Integer.BYTES;
 
@@ -43,9 +44,11 @@ public final class TimerChanges {
 
     public void recordChange(int shard, byte[] timerKey, boolean isSet) {
         if (changeCount == 0) {
+            recentChanges = new int[INITIAL_SLOT_COUNT];
+        } else if (changeCount == INITIAL_SLOT_COUNT / 2 && recentChanges.length < RECENT_SLOT_COUNT) {
             recentChanges = new int[RECENT_SLOT_COUNT];
         }
-        int slot = KeyGroups.hashKey(timerKey, 0, timerKey.length) % RECENT_SLOT_COUNT;
+        int slot = KeyGroups.hashKey(timerKey, 0, timerKey.length) & (recentChanges.length - 1);
         int index = recentChanges[slot] - 1;
         if (index < 0 || shards[index] != shard || compareKey(index, timerKey) != 0) {
             index = appendChange(shard, timerKey);

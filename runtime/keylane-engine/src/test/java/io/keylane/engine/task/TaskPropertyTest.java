@@ -64,9 +64,17 @@ class TaskPropertyTest {
 
     /** These seeds have a slow key, which may cause a rollback. */
     @ParameterizedTest
-    @ValueSource(longs = {424, 679, 773188, 991001, 991093, 991228})
+    @ValueSource(longs = {773188, 991001, 991093, 991228})
     void matchesSynchronousInterpreterWithSlowKey(long seed) {
         runRandomProgram(seed, UnaryOperator.identity(), true);
+    }
+
+    /** These seeds have a slow key, which causes a rollback only without input windows. */
+    @ParameterizedTest
+    @ValueSource(longs = {424, 679})
+    void needsNoRollbackWithInputWindows(long seed) {
+        runRandomProgram(seed, Program::withMapRanges, false);
+        runRandomProgram(seed, Program::withMapRanges, true);
     }
 
     private static void runRandomProgram(long seed, UnaryOperator<Program> variant, boolean permitsRollback) {

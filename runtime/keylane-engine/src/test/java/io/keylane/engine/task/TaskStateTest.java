@@ -3,8 +3,12 @@ package io.keylane.engine.task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
+import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import io.keylane.engine.model.StoredEntry;
@@ -41,6 +45,33 @@ class TaskStateTest {
                     }
                 };
             });
+
+    /** Consecutive records of a key share an immutable key object, but not one that a function can change. */
+    @Test
+    void decodesMutableKeyForEachRecord() {
+        KeyedFunction<byte[], Event, String> function = new KeyedFunction<>() {
+            @Override
+            public List<State<?>> getStates() {
+                return List.of();
+            }
+
+            @Override
+            public Callback<String> processRecord(byte[] key, Event event, StateReader reader) {
+                String text = Byte.toString(key[0]++);
+                return context -> context.emit(text);
+            }
+        };
+        TaskScenario scenario = new TaskScenario(
+                events -> events.keyBy(event -> new byte[] {7}, Serializers.BYTES, Serializers.forRecord(Event.class))
+                        .process("operator", function),
+                TaskScenario.DEFAULT_LIMITS,
+                TaskTiming.DEFAULT);
+
+        IntStream.range(0, 20).forEach(index -> scenario.sendEvent("key", 0, ""));
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).hasSize(20).containsOnly("7");
+    }
 
     enum StepBeforeRead {
         NONE,
