@@ -52,6 +52,24 @@ A read is a function of the log and a time. An update activates at its append ti
 `keylane chaos --rules --rate 1000` passed three runs, with 78,650 decisions in each of two destinations: seed 11 (90 s, aligned), 21 (180 s, elastic) and 22 (180 s, transactions, mostly broker faults).
 By hand on a local cluster, a job outside the checkout followed an added partition, waited for open transactions, and ignored an aborted one. Kafka's real cleaner was not tested, since the lag is at least an hour.
 
+## Measurements
+
+`benchmarks/run rule-updates --parallel 2 --sampled --scale 0.3 --rate 300000 --seconds 45`, three times with fresh seeds, on an idle AMD EPYC machine with 32 cores. The two cases ran side by side and
+swapped cores in the second run. Each payment reads a blocklist of 999,768 cards, and all runs passed their verification. The full-size case, with 10 million cards instead of 3, was not run.
+
+| | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| Events per CPU-second, baseline | 35,737 | 38,647 | 38,680 | |
+| With the blocklist | 35,784 | 36,952 | 38,292 | |
+| Ratio | 1.00 | 0.956 | 0.990 | Over 0.95 |
+| Ratio of the workers alone | 0.98 | 0.93 | 0.97 | |
+| p99 of the scores, baseline and blocklist, ms | 242, 1,150 | 222, 217 | 236, 231 | |
+| From sending an update to the time of the first read that has it, p99, ms | 770 | 762 | 769 | 1,000 |
+| To the publication of that read's result, p99, ms | 1,155 | 1,013 | 1,114 | |
+| One worker's load, s | 1.6 | 1.4 | 2.0 | |
+
+The cause of the first run's p99 was not found. It was the first on a new virtual machine, without `--warm-up`, and its producer lagged by up to 825 ms.
+
 ## Limits
 
 - No checkpoint names the topic or file. Running workers exit if the topic is replaced, but new ones accept its replacement, as they accept new code.
