@@ -23,6 +23,8 @@ Only the first was built.
 ## Results
 
 In the simulation, with 10 ms per call, a key at 5% keeps over 80% of the rate in both checkpoint modes, which `EmitAsyncScenarioTest` asserts.
+`benchmarks/run model-calls --sampled --scale 0.3 --parallel 2`, one verified run on 32 idle cores: 338,000 events/s with a card at 5%, and 302,000 without, a ratio of 1.12 (target 0.8).
+The checkpoints' p99 under that backlog was 1.2 to 1.3 s; the run had no case without calls for comparison.
 A job outside the checkout, with an HTTP model, published 145,000 results once and in key order through a killed worker and an upgrade.
 
 ## `open`, `close` and metrics

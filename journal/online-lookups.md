@@ -67,6 +67,21 @@ At 50,000 keys/s on an idle machine, one run each missed both latency targets. T
 
 At 80%, useless hedges exceed the budget of 10%. A gain of 2 ms is not worth being that close, so the target of 25 ms is marginal.
 
+## The 99th percentile
+
+Four causes, found by reading the path. The simulation sends 2,000 lookups of 10 keys per second, and pauses one storage node for 25 ms in each 500 ms.
+
+| Change, each on top of the former | p99 with `none`, ms | With `remote`, ms |
+|---|---|---|
+| Before | 4.05 | 25.5 |
+| The shortest hedge delay is 1 ms instead of 3 | 3.53 | 25.2 |
+| A hedge goes to both other replicas while half of the budget is unused. 11% of the requests have a slow key under `remote`, so their p99 is the 92nd percentile of a hedge. | 2.86 | 23.9 |
+| Only one lookup per 20 ms adjusts the hedge delay. Each slow key had raised it by 1.4%, and one pause has hundreds. | 1.90 | 23.8 |
+
+The fourth is not simulated: storage nodes paused a gateway's connection for `node.poll-interval`, like a worker's. The load generator also parsed and stored answers on its socket thread.
+With all but the sampling, one run of 40 s, with both cases side by side on 10 system cores each, had a p50 and p99 of 1.2 and **7.4 ms** with `none`, and 12.1 and **25.3 ms** with `remote`.
+The gateway's own collections are no cause: two per second, of 1 to 3 ms.
+
 ## Open
 
 The gateway drops expired entries, so a collection with many that storage has not yet reclaimed starts with empty pages. Storage could skip them if a query carried a watermark.

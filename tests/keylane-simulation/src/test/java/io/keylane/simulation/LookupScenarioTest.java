@@ -9,9 +9,13 @@ import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.stateclient.lookup.KeyState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LookupScenarioTest extends Scenario {
     private static final int SEED_COUNT = 40;
@@ -63,6 +67,33 @@ class LookupScenarioTest extends Scenario {
                 .sorted()
                 .toArray();
         assertThat(latencyMicros[2970]).as("p99 in simulated microseconds").isLessThan(25_000);
+    }
+
+    /** A third of the keys is slow during each pause, which must not raise the hedge delay. */
+    @ParameterizedTest
+    @CsvSource({"none,2500", "remote,25000"})
+    void hidesCollectionPausesAtHighRate(String latency, long maxP99Micros) {
+        startJob();
+        cluster.getWorkers().forEach(Host::kill);
+        cluster.getStorageNodes().forEach(host -> host.setLatency(latency));
+        reader.omitCollections();
+        List<Long> latencyMicros = new ArrayList<>();
+        for (int index = 0; index < 8000; index++) {
+            long startNanos = cluster.getSimulation().getNanos();
+            boolean isMeasured = index >= 4000;
+            var unused = reader.startLookup().thenRun(() -> {
+                if (isMeasured) {
+                    latencyMicros.add((cluster.getSimulation().getNanos() - startNanos) / 1000);
+                }
+            });
+            cluster.getStorageNodes().get(index / 1000 % 3).setPaused(isMeasured && index % 1000 < 50);
+            cluster.getSimulation().runFor(Duration.ofNanos(500_000));
+        }
+        cluster.getSimulation().runFor(LookupReader.TIMEOUT);
+
+        assertThat(latencyMicros.size()).as("successful lookups").isEqualTo(4000);
+        Collections.sort(latencyMicros);
+        assertThat(latencyMicros.get(3960)).as("p99 in simulated microseconds").isLessThan(maxP99Micros);
     }
 
     @Test

@@ -102,6 +102,10 @@ public final class LookupLoad {
             completion.join();
             pollCheckpoints();
             addFigures(sender);
+            System.err.println("p99 in microseconds by second: "
+                    + sender.latenciesBySecond.values().stream()
+                            .map(latencies -> latencies.getValueAtPercentile(99))
+                            .toList());
             return sender.answerCount;
         }
     }

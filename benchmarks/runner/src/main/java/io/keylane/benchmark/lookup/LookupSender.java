@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +37,8 @@ final class LookupSender {
 
     /** Of the steady state, in microseconds. */
     final Histogram latencies = new Histogram(3);
+
+    final Map<Long, Histogram> latenciesBySecond = new TreeMap<>();
 
     long answerCount;
     long errorCount;
@@ -106,6 +109,9 @@ final class LookupSender {
             if (manifest.isInSteadyState(eventIndex)) {
                 latencies.recordValue(manifest.computeLatencyMicros(eventIndex, nowMicros));
             }
+            latenciesBySecond
+                    .computeIfAbsent((nowMicros - manifest.startEpochMicros()) / 1_000_000, second -> new Histogram(2))
+                    .recordValue(Math.max(0, manifest.computeLatencyMicros(eventIndex, nowMicros)));
             byte[] body = ByteBufUtil.getBytes(response.content());
             answerWriter.execute(() -> storeAnswers(cardIds, body, nowMicros));
         } else if (errorCount++ == 0) {

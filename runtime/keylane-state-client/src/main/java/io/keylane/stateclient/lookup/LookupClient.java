@@ -55,6 +55,9 @@ public final class LookupClient implements MessageHandler {
             ClientSettings.DEFAULT.probeIntervalNanos(),
             ClientSettings.DEFAULT.maxRequestBytes());
 
+    /** If all lookups adjusted the hedge delay, one collection pause of a storage node would multiply it. */
+    private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final EventLoop loop;
     private final Duration timeout;
     private final JobFollower follower;
@@ -67,6 +70,7 @@ public final class LookupClient implements MessageHandler {
     private final AtomicLong lookupCount = new AtomicLong();
     private int pendingKeyCount;
     private long pendingBytes;
+    private long nextSampleNanos;
 
     private LookupClient(Environment environment, JobFollower follower, Duration timeout) {
         this.loop = environment.getMainLoop();
@@ -74,6 +78,7 @@ public final class LookupClient implements MessageHandler {
         this.follower = follower;
         this.batcher = new QueryBatcher(environment);
         this.hedgeBudget = new HedgeBudget(RETRY_SETTINGS, loop.getNanos());
+        this.nextSampleNanos = loop.getNanos();
     }
 
     /**
@@ -148,6 +153,10 @@ public final class LookupClient implements MessageHandler {
         if (pendingKeyCount > MAX_PENDING_KEY_COUNT) {
             failLookup(pending, Reason.OVERLOADED, "More than %d keys are being read".formatted(MAX_PENDING_KEY_COUNT));
         } else if (verifyJob(pending)) {
+            if (pending.startNanos - nextSampleNanos >= 0) {
+                pending.isSampled = true;
+                nextSampleNanos = pending.startNanos + SAMPLE_INTERVAL_NANOS;
+            }
             for (int index = 0; index < pending.keys.size(); index++) {
                 hedgeBudget.recordRequest();
                 sendQuery(pending, index);
@@ -190,7 +199,9 @@ public final class LookupClient implements MessageHandler {
         PendingKey key = pending.keys.get(keyIndex);
         key.responseCount++;
         if (result.status() == KeyStatus.OK && key.responseCount == 1) {
-            hedgePolicy.recordLatency(nowNanos - pending.startNanos);
+            if (pending.isSampled) {
+                hedgePolicy.recordLatency(nowNanos - pending.startNanos);
+            }
             if (isRepetition) {
                 hedgeBudget.refundHedge();
             }

@@ -48,6 +48,9 @@ final class PendingLookup {
     long resultBytes;
     boolean isEnded;
 
+    /** Whether the latencies of the keys adjust the hedge delay. */
+    boolean isSampled;
+
     PendingLookup(long number, Lookup lookup, long startNanos) {
         this.number = number;
         this.lookup = lookup;

@@ -43,6 +43,7 @@ public final class LookupReader {
     private final SimulatedNode node;
     private final RandomGenerator random;
     private final LookupClient client;
+    private Set<StateSchema.Kind> collectionKinds = Set.of(StateSchema.Kind.MAP, StateSchema.Kind.LIST);
     private @Nullable KeyState previousState;
 
     public LookupReader(TestCluster cluster) {
@@ -59,9 +60,19 @@ public final class LookupReader {
         node.getMainLoop().schedule(random.nextLong(MAX_PAUSE_NANOS), this::startRandomLookups);
     }
 
+    /** Makes later lookups omit maps and lists, whose pages exhaust the quota at a high rate. */
+    public void omitCollections() {
+        collectionKinds = Set.of();
+    }
+
+    /** Starts one lookup. */
+    public CompletableFuture<List<KeyState>> startLookup() {
+        return lookUpKeys(false);
+    }
+
     /** Runs the simulation until one lookup has ended. */
     public CompletableFuture<List<KeyState>> runLookup() {
-        var lookup = lookUpKeys(false);
+        var lookup = startLookup();
         cluster.getSimulation().runUntil(lookup::isDone, TIMEOUT.multipliedBy(2));
         return lookup;
     }
@@ -87,7 +98,7 @@ public final class LookupReader {
                 .toArray();
         var selection = new StateSelection(
                 selectIds.apply(Set.of(StateSchema.Kind.VALUE)),
-                selectIds.apply(Set.of(StateSchema.Kind.MAP, StateSchema.Kind.LIST)),
+                selectIds.apply(collectionKinds),
                 random.nextBoolean() ? 2 : 1000,
                 new byte[0]);
         CheckpointId minimum = passesCheckpoint
