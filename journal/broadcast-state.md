@@ -40,7 +40,7 @@ A read is a function of the log and a time. An update activates at its append ti
 
 ## Checks
 
-`BroadcastSimulationTest` compares each decision with a replay, under kills, pauses, rescales, stalled and failed readers, skew, added partitions and compaction. Seeds 0 to 399 pass.
+`BroadcastSimulationTest` compares each decision with a replay, under kills, pauses, rescales, stalled and failed readers, skew, added partitions and compaction. Seeds 0 to 599 pass.
 
 | Planted bug | Failed seeds of 24 |
 |---|---|
