@@ -53,8 +53,9 @@ All 15 cases pass. **Not solved:** if a key turns slow while a worker is caught 
 ## A logged record that fails
 
 No state then matches any offsets. But a stop, a key query and an erasure do not need that, only one epoch on all shards.
-So after a record has failed, a replay first commits an empty step. Doing so in each recovery would have added a commit to each gap.
-When the replay fails again, the leader permits those three at that step, and keeps the log.
+So after a record has failed it, a replay first commits an empty step. Doing so in each recovery would have added a commit to each gap.
+After three failures, the leader permits those commands at that step, and keeps the log.
+At first, one failure sufficed. In 4 of 3,000 seeds, a transient error then made a stop end at a checkpoint that could not be saved.
 
 Exports and savepoints stay refused. They would have to contain the log, in a format that erasure, encryption and restore all support.
 

@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +36,7 @@ import org.junit.jupiter.api.Test;
 class LoggedRecordScenarioTest {
     private static final WorkerSettings SETTINGS = WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24));
 
-    private static final class Echo implements KeyedFunction<String, Event, String> {
+    private record Echo(BooleanSupplier failsOnPoison) implements KeyedFunction<String, Event, String> {
         @Override
         public List<State<?>> getStates() {
             return List.of();
@@ -43,7 +45,7 @@ class LoggedRecordScenarioTest {
         @Override
         public Callback<String> processRecord(String key, Event event, StateReader reader) {
             return context -> {
-                if (event.text().equals("poison")) {
+                if (event.text().equals("poison") && failsOnPoison.getAsBoolean()) {
                     throw new ArithmeticException("Injected");
                 }
                 context.emit(event.text());
@@ -52,7 +54,7 @@ class LoggedRecordScenarioTest {
     }
 
     private final CustomJobCluster cluster = new CustomJobCluster(
-            new Echo(),
+            new Echo(() -> true),
             1,
             StorageSettings.DEFAULT,
             CoordinatorSettings.Checkpoints.DEFAULTS.withMode(CheckpointMode.ELASTIC));
@@ -84,7 +86,7 @@ class LoggedRecordScenarioTest {
     void refusesOtherOperatorsUntilLogIsReplayed() {
         logPoisonRecord();
         cluster.simulation.findRunningNode("worker-1").crash();
-        cluster.chainedFunction = new Echo();
+        cluster.chainedFunction = new Echo(() -> true);
         var attempt = cluster.getJobRecord().attempt().number();
 
         cluster.startWorker("worker-0", SETTINGS);
@@ -156,6 +158,26 @@ class LoggedRecordScenarioTest {
         assertThat(edit).isCompleted();
         cluster.simulation.runFor(Duration.ofSeconds(20));
         skipPoisonRecord();
+    }
+
+    @Test
+    void stopsAtAlignedCheckpointAfterTransientFailuresOfReplay() {
+        var failureCount = new AtomicInteger();
+        cluster.function = new Echo(() -> failureCount.incrementAndGet() <= 3);
+        cluster.startWorker("worker-0", SETTINGS);
+        cluster.startWorker("worker-1", SETTINGS);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        key = findRemoteKey();
+        cluster.input.appendRecord(0, new Event(key, 0, "before"));
+        cluster.commitInput();
+        cluster.input.appendRecord(0, new Event(key, 0, "poison"));
+        cluster.runUntil(() -> cluster.getJobRecord().isReplaying());
+
+        CompletableFuture<?> stop = cluster.getLeader().stopJob(null);
+        cluster.runUntil(stop::isDone);
+
+        assertThat(cluster.getJobRecord().recoveryPoint().isAligned()).isTrue();
+        assertThat(getOutput()).containsExactlyInAnyOrder("first", "before", "poison");
     }
 
     private void skipPoisonRecord() {

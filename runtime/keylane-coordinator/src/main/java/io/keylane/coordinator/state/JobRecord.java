@@ -3,7 +3,6 @@ package io.keylane.coordinator.state;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochVector;
-import io.keylane.protocol.Failure;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
@@ -46,6 +45,9 @@ public record JobRecord(
         List<StateSchema> importSchemas) {
     /** A job can apply 100 commands per second for 300 years. */
     private static final int REVISION_BITS = 40;
+
+    /** Fewer failures of one replay may be transient, so commands wait for its end. */
+    private static final int MIN_BLOCKING_FAILURE_COUNT = 3;
 
     /** {@code retiredAttempt} is the last attempt of earlier jobs of this name, whose workers may still run. */
     static JobRecord create(int jobId, String name, CreateJob creation, int retiredAttempt) {
@@ -190,29 +192,24 @@ public record JobRecord(
     }
 
     /**
-     * Returns whether the attempt first commits an empty step of its replay, because a record may fail that. All shards then have one
+     * Returns whether the attempt first commits an empty step of its replay, because a record has failed that. All shards then have one
      * epoch, at which they can be pinned and edited.
      */
     public boolean isReplayHeld() {
-        return isReplaying() && recoveryPoint.vector() != null && hasRecordFailure();
+        return isReplaying() && recoveryPoint.vector() != null && storedLifecycle.replayFailureCount() > 0;
     }
 
-    /** Returns whether a logged record has failed the replay after one of its steps, and no attempt runs. */
+    /** Returns whether logged records keep failing the replay after one of its steps, and no attempt runs. */
     public boolean isReplayBlocked() {
         return isReplaying()
                 && recoveryPoint.vector() == null
-                && (lifecycle() instanceof Lifecycle.Stopped
-                        || (lifecycle() instanceof Lifecycle.BackingOff && hasRecordFailure()));
+                && storedLifecycle.replayFailureCount() >= MIN_BLOCKING_FAILURE_COUNT
+                && (lifecycle() instanceof Lifecycle.Stopped || lifecycle() instanceof Lifecycle.BackingOff);
     }
 
     /** Returns whether all shards have one epoch, and no logged record that a worker could apply is pending. */
     public boolean isEditable() {
         return recoveryPoint.isAligned() || isReplayBlocked();
-    }
-
-    private boolean hasRecordFailure() {
-        Failure failure = lifecycle().failure();
-        return failure != null && failure.partition() >= 0;
     }
 
     /** Returns what the history adds to the epochs of the attempt. */

@@ -24,6 +24,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     private RecoveryPoint recoveryPoint;
     private long decidedEpoch;
     private Lifecycle lifecycle;
+    private int replayFailureCount;
     private List<SkippedRecord> skippedRecords;
     private List<StateSchema> importSchemas;
 
@@ -38,6 +39,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         recoveryPoint = job.recoveryPoint();
         decidedEpoch = job.decidedEpoch();
         lifecycle = job.lifecycle();
+        replayFailureCount = job.isReplaying() ? job.storedLifecycle().replayFailureCount() : 0;
         skippedRecords = job.skippedRecords();
         importSchemas = job.importSchemas();
     }
@@ -55,7 +57,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 attempt,
                 recoveryPoint,
                 decidedEpoch,
-                StoredLifecycle.encodeLifecycle(lifecycle),
+                StoredLifecycle.encodeLifecycle(lifecycle, replayFailureCount),
                 List.copyOf(pins),
                 skippedRecords,
                 job.isImported(),
@@ -121,6 +123,10 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         decidedEpoch += halt.declined().size();
         if (lifecycle instanceof Lifecycle.Stopped) {
             recoveryPoint = recoveryPoint.withAllOutputPublished(halt.streams());
+        } else if (job.isReplaying()
+                && lifecycle instanceof Lifecycle.BackingOff backoff
+                && backoff.failure().partition() >= 0) {
+            replayFailureCount++;
         }
     }
 
@@ -152,6 +158,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     public void handleSkipRecord(Change.SkipRecord skip) {
         skippedRecords =
                 Stream.concat(skippedRecords.stream(), Stream.of(skip.record())).toList();
+        replayFailureCount = 0;
         lifecycle = lifecycle instanceof Lifecycle.Stopped ? lifecycle : Lifecycle.Active.INITIAL;
         startAttemptWithoutWorkers();
     }

@@ -4,13 +4,18 @@ import io.keylane.protocol.Failure;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The stored form of a {@link Lifecycle}. Earlier releases also filled the fields that a phase does not use. */
+/**
+ * The stored form of a {@link Lifecycle}. Earlier releases also filled the fields that a phase does not use.
+ *
+ * @param replayFailureCount how often a record has failed the pending replay of the exchange log
+ */
 public record StoredLifecycle(
         Phase phase,
         @Nullable Failure failure,
         int failureCount,
         long[] knownIncarnations,
-        boolean ignoresFormerWorkers) {
+        boolean ignoresFormerWorkers,
+        int replayFailureCount) {
     /** The ordinals are stored. */
     public enum Phase {
         ACTIVE,
@@ -21,6 +26,10 @@ public record StoredLifecycle(
     }
 
     static StoredLifecycle encodeLifecycle(Lifecycle lifecycle) {
+        return encodeLifecycle(lifecycle, 0);
+    }
+
+    static StoredLifecycle encodeLifecycle(Lifecycle lifecycle, int replayFailureCount) {
         Phase phase = lifecycle.accept(new Lifecycle.Visitor<Phase>() {
             @Override
             public Phase visitActive(Lifecycle.Active state) {
@@ -53,7 +62,8 @@ public record StoredLifecycle(
                 lifecycle.failure(),
                 lifecycle.failureCount(),
                 workers.incarnations(),
-                workers.includesAllAssigned());
+                workers.includesAllAssigned(),
+                replayFailureCount);
     }
 
     Lifecycle decodeLifecycle() {

@@ -72,11 +72,9 @@ public final class PinLeases {
             return;
         }
         Failure failure = job.lifecycle().failure();
-        boolean isReplayFailing =
-                job.isReplayBlocked() || (job.isReplayHeld() && !job.lifecycle().isActive());
         boolean canReplay = hasWorkers && !job.lifecycle().needsNewWorker();
         for (Request request : requests) {
-            if (isReplayFailing && !request.acceptsBlockedReplay()) {
+            if (job.isReplayBlocked() && !request.acceptsBlockedReplay()) {
                 request.response()
                         .completeExceptionally(new IllegalArgumentException(
                                 ("job='%s' has no consistent state, because a record that its checkpoint has logged fails."
@@ -84,6 +82,8 @@ public final class PinLeases {
                                         .formatted(
                                                 job.name(),
                                                 failure == null
+                                                                || failure.formatSkipCommand()
+                                                                        .isEmpty()
                                                         ? "skip the record that 'keylane status' names once the job runs"
                                                         : "run '%s'".formatted(failure.formatSkipCommand()))));
             } else if (!canReplay && !request.acceptsCommit(job)) {
