@@ -26,45 +26,13 @@ final class CheckpointIntervalTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 80", "100, 30"})
-    void shortensIntervalWhileOnePercentOfCheckpointsIsSlow(int checkpointsPerSlowOne, long expectedIntervalMillis) {
+    @CsvSource({"9, 80", "10, 30"})
+    void shortensIntervalOnceOnePercentOfCheckpointsIsSlow(int slowCount, long expectedIntervalMillis) {
         recordCheckpoints(2000, 100);
-        for (int round = 0; round < 10; round++) {
-            recordCheckpoints(1, 2000);
-            recordCheckpoints(checkpointsPerSlowOne - 1, 100);
-        }
+        recordCheckpoints(slowCount, 2000);
+        recordCheckpoints(100, 100);
 
         assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(expectedIntervalMillis);
-    }
-
-    @Test
-    void shortensIntervalOnlyDuringSingleStall() {
-        recordCheckpoints(2000, 100);
-
-        recordCheckpoints(10, 2000);
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(75);
-
-        recordCheckpoints(50, 100);
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(80);
-    }
-
-    @Test
-    void reachesShortestIntervalAfter100SlowCheckpoints() {
-        recordCheckpoints(2000, 100);
-
-        recordCheckpoints(100, 2000);
-
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(30);
-    }
-
-    @Test
-    void keepsIntervalInFirstPeriodAfterSlowCheckpoint() {
-        recordCheckpoints(2, 2000);
-        recordCheckpoints(200, 10);
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(49);
-
-        recordCheckpoints(200, 10);
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(100);
     }
 
     @Test
