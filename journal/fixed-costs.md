@@ -61,15 +61,26 @@ The headline with 2 million cards and 12 million events, one run each on that ma
 | 100 ms | 440 | 2.30; 1.37 | 0.89 | 12.9 | 239 |
 
 So a checkpoint costs about 35 ms of CPU time. With `auto`, most seconds had a p99 of 150 to 170 ms, yet the interval stayed near 30 ms. The first three seconds of the load were slow, and
-they decided the 99th percentile of the next 1,000 checkpoints. Any fault or step of the load had that effect for about 50 s.
+I guessed that they alone held it there, by deciding the 99th percentile of the next 1,000 checkpoints.
 
-| Rule | Verdict |
-|---|---|
-| A shorter window | Not built: it had [oscillated](production-conditions.md#the-interval) with the bursts of timers. |
-| No decrease unless the last 20 checkpoints were slow too | Not built: while the stall is in the window, each outlier lowers the interval, and nothing raises it. |
-| **The median of the tails of three periods of 12 s, or the latest checkpoint if that is slower** | Chosen. Sustained slowness shortens the interval as fast as before. A tail of few checkpoints counts once it recurs, up to 12 s later than before. |
+Commit `6fa798a5` therefore used the median of the tails of three periods of 12 s, or the latest checkpoint if that was slower, so that a single stall counted only while it lasted.
+Alternating runs with fresh seeds and sampled verification; the second build also has the changes that are kept below:
 
-The price is latency: a job now spends the slack that the rule always permitted, so a fault finds a longer interval.
+| | Before | With that rule |
+|---|---|---|
+| Checkpoints | 1,183, 965, 1,020 | 776, 1,063, 1,060 |
+| Events per CPU-second | 35,470, 37,752, 41,183 | 40,970, 41,065, 37,280 |
+| Storage nodes, us per event | 12.8, 11.7, 10.5 | 10.5, 10.5, 11.6 |
+| p99, ms | 210, 179, 181 | 183, 199, 206 |
+
+**No gain is shown, so the rule is reverted.** The first run also paid for the new machine's page faults. In its second and third run, the new rule outlasted the slow start, but the median latency
+then fell from 150 to 100 ms and stayed there for 20 s. The likely cause is that the phases grow with the interval: the tail at a long interval selects one that is too short, for two periods.
+In its first run it settled near 55 ms, not at the 80 ms that I had predicted. Intervals are inferred from the counts and latencies; they were not recorded.
+
+Untried: `250 ms - tail` instead of twice the excess over 150 ms. By estimate it gives 70 ms and 6% less CPU time on one machine, but 45 ms on separate machines, where 50 ms has missed the p99.
+An operator with latency to spare can set `checkpoint.interval=100ms`.
+
+The second build used 1.47 cores in one run of `idle`, on a machine whose next headline run was also slow. So the changes below are visible in profiles, but not in a whole cluster's CPU time.
 
 ### Compiler and collector options
 
