@@ -70,9 +70,15 @@ Exports and savepoints stay refused. They would have to contain the log, in a fo
 | The longest gap of any partition, ms | 195, 162, 158 | 1,854, 1,918, 1,825 | |
 
 The workers had the assignment 31 to 49 ms after the failure was detected. The move back to the returning worker also raised the longest latency, to between 358 and 450 ms.
-In the simulation, the first commit follows a move after 13 ms, so the protocol does not explain the rest. **The cause is not determined.**
+In the simulation, the first commit follows a move after 13 ms, so the protocol does not explain the rest. Three worker processes without Kafka, at 1,000 records/s on four cores,
+had 180 ms between the commits around the first move and 65 ms around the second, in one run. **The cause is not determined.**
 
 Wrong guess: that reads which storage fences before the assignment arrives wait for their retry timeout. With that delay at 30 ms, repeating them at once changed nothing in the simulation, and was not kept.
+
+## Not built
+
+- Dividing a lost worker's tasks among several survivors. Each part would need its own epochs, cursors and output stream.
+- Moves for an added or leaving worker. They would leave the load uneven, which only that division corrects.
 
 ## Negative read latencies
 
