@@ -12,6 +12,7 @@ import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointStorage;
 import io.keylane.transfer.savepoint.SavepointWriter;
 import io.keylane.transfer.savepoint.TransferAssistant;
+import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +65,8 @@ public final class SavepointCommand {
             var writer = new SavepointWriter(
                     client, address.openStorage(access), base == null ? null : base.openStorage(access), workDirectory);
             if (stopsJob) {
+                // Without workers, only this command can replay the logged records that a stop waits for.
+                PinnedScan.awaitEditableCheckpoint(client);
                 client.stopJob(STOP_TIMEOUT);
             }
             printSavepoint("Saved", writer.writeSavepoint(graph));
