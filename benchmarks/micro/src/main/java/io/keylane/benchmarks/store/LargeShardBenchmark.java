@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Option;
 
 /**
@@ -43,6 +44,9 @@ public final class LargeShardBenchmark implements Callable<Integer> {
     @Option(names = "--value-bytes", description = "The size of each value.")
     private int valueBytes = 1000;
 
+    @Option(names = "--restore-only", description = "Omits the purge and the copy.")
+    private boolean isRestoreOnly;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new LargeShardBenchmark()).execute(arguments));
     }
@@ -50,20 +54,25 @@ public final class LargeShardBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Files.createDirectory(directory);
-        try (StateStore source = openStore("source", 1);
-                StateStore copy = openStore("copy", 1)) {
+        try (StateStore source = openStore("source", 1)) {
             timeStep("fill", source, () -> writeEntries(source));
-            timeStep("purge", source, () -> source.purgeShards(List.of((long) SHARD))
-                    .join());
-            timeStep("copy", copy, () -> StoreCopies.copyShards(source, copy, false));
+            if (!isRestoreOnly) {
+                timeStep("purge", source, () -> source.purgeShards(List.of((long) SHARD)).join());
+                try (StateStore copy = openStore("copy", 1)) {
+                    timeStep("copy", copy, () -> StoreCopies.copyShards(source, copy, false));
+                }
+            }
         }
-        deleteStore("source");
-        try (StateStore copy = openStore("copy", 1);
+        String lastName = isRestoreOnly ? "source" : "copy";
+        if (!isRestoreOnly) {
+            deleteStore("source");
+        }
+        try (StateStore last = openStore(lastName, 1);
                 StateStore restored = openStore("restored", 2)) {
-            timeStep("restore", restored, () -> StoreCopies.copyShards(copy, restored, true));
+            timeStep("restore", restored, () -> StoreCopies.copyShards(last, restored, true));
             timeStep("verify", restored, () -> verifyEntries(restored));
         }
-        deleteStore("copy");
+        deleteStore(lastName);
         deleteStore("restored");
         Files.delete(directory);
         return 0;
@@ -111,6 +120,11 @@ public final class LargeShardBenchmark implements Callable<Integer> {
             Entries.writeAbsentCell(segment);
         }
         applySegment(store, segment, entryCount - 1);
+        while (!store.getDurablePosition(SHARD).equals(store.getPosition(SHARD))) {
+            store.checkRunning();
+            store.requestUrgentFlush(List.of((long) SHARD));
+            LockSupport.parkNanos(1_000_000);
+        }
     }
 
     private static void writeKey(ByteWriter segment, int index) {
