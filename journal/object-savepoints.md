@@ -37,11 +37,11 @@ The kills come 2 to 4 s after the command's start, so some precede the transfer;
 The benchmark first compared the state only after the last restore, which replaced the results of the other three. It now compares after each, and passed with 4 million cards.
 
 That run had 0.53 GB of runs and 16 cores of a busy machine. Creation took 4.5 to 5.1 s and a restore 8.9 to 9.9 s, which is at most 39 and 60 MB/s per node.
-The command used 6 to 7 CPU-seconds without transferring a run, so fixed costs probably dominate at this size. Measuring the rate needs about ten times the state.
+The command used 6 to 7 CPU-seconds without transferring a run, so fixed costs probably dominate at this size. [Ten times the state](thirty-terabytes.md) confirmed that, and met the rate.
 
 ## What failed
 
-- A savepoint was listed only after its pin, so an erasure with `--no-wait` in between missed it. It is now listed first. Such an erasure exits with 1, and must be repeated.
+- A savepoint was listed only after its pin, so an erasure with `--no-wait` in between missed it. It is now listed first. [A later fix](bugs/erasure-race-1-restore-with-stale-manifest.md) replaced that.
 - A killed erasure left a decrypted shard in the temporary directory. The next one deletes the stores whose lock is free.
 - A command that lost a conflict left its uploads until the next command.
 
@@ -49,4 +49,3 @@ The command used 6 to 7 CPU-seconds without transferring a run, so fixed costs p
 
 - Only S3Proxy was tested, without network latency.
 - An increment does not read the objects that it shares.
-- A savepoint in a bucket has no lock, so an erasure with `--no-wait` fails beside a running one instead of waiting.

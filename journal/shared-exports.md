@@ -25,7 +25,7 @@ An export had one thread and could not resume. An import had one process, and ea
 | Load of the runs | 5.9 | | 11.5 | |
 
 **Four processes were 1.6 and 2.2 times as fast as one, against a target of 3.5.** Each further process adds 10 to 18 CPU-seconds, probably for its start and compilation. If that stays constant, 3.5 needs
-about 40 GB of JSON for the export and 17 GB for the conversion. Neither was run.
+about 40 GB of JSON for the export and 17 GB for the conversion. [Later runs](thirty-terabytes.md) had up to 12 GB.
 
 A later run with 0.97 GB of JSON, on four cores that the cluster also used, agrees: 21.4 and 12.9 s for the export, and 51.6 and 22.4 s for the conversion. Each further process added 9 to 10 CPU-seconds.
 

@@ -18,10 +18,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Option;
 
 /**
@@ -57,7 +57,8 @@ public final class LargeShardBenchmark implements Callable<Integer> {
         try (StateStore source = openStore("source", 1)) {
             timeStep("fill", source, () -> writeEntries(source));
             if (!isRestoreOnly) {
-                timeStep("purge", source, () -> source.purgeShards(List.of((long) SHARD)).join());
+                timeStep("purge", source, () -> source.purgeShards(List.of((long) SHARD))
+                        .join());
                 try (StateStore copy = openStore("copy", 1)) {
                     timeStep("copy", copy, () -> StoreCopies.copyShards(source, copy, false));
                 }
