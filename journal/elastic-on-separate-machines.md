@@ -33,6 +33,21 @@ Keylane's output was right in all three, for 1.72 billion events at full size.
    - Mean phases: barrier 1.9 to 2.2 s, drain 0.2, staging 0.3, commit 0.1, publication 1.4 to 1.7. Workers used 51 of 200 cores.
    - Two handovers restarted all workers, for 2 to 3 s each. The one for the hot partition did not remove its lag.
 
+## With paced triggers
+
+One run of `4cae9c2a` (`checkpoint.mode=auto` with local recovery) on 151 machines, with 40 million cards, for 150 s after the first 10. All 362 million events were verified.
+
+| | Events/s | p50 | p99 | Median partition's p99 | Events per CPU-second |
+|---|---|---|---|---|---|
+| Keylane | 1,998,936 | 375 ms | 2,196 ms | 1,622 ms | 21,843 |
+| Relay, 20 s | 2,002,309 | 34 ms | 133 ms | | |
+
+4. **In part.** Every partition keeps up, the hot card's too, and the mean barrier falls from 2 s to 111 ms. The limit of 253 ms is still missed ninefold.
+   The other phases take 83, 69, 103 and 176 ms, and one handover restarted all workers. These machines were less contended than in the first run (relay 133 against 348 ms), and the state was a tenth,
+   so the two runs do not isolate the gain of pacing.
+
+A first try failed, because it started on each host as soon as that host's relay had ended: its topics were created on the relay's brokers. Wait for all hosts between two runs.
+
 ## The same modes on one idle machine
 
 Three alternating runs of 45 s of `slow-machines`, on 32 cores.
