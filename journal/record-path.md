@@ -160,6 +160,23 @@ So the card needs 2.5 instead of 3.2 us per record on a thread that only decodes
 On the standard workload, the first three rows gave -2.9% and all six -4.1%. On small tasks, all six gave -0.2%.
 Those gained 2.9% and 900 bytes from fixed costs: young objects are renewed per 64 invocations instead of several times per round, and an epoch's table of timer changes starts with 64 slots instead of 1,024.
 
+### In a cluster, the gain is within the noise
+
+The changes ran alternately with their parent on the idle machine, with fresh seeds:
+`hot-key-peak/card --seconds 18 --set coordinator.rebalance-delay=3s --sampled --workload-set cards=1000000`. All six runs were verified and overloaded.
+
+| | Before | After |
+|---|---|---|
+| Events/s, 80% on the card | 399,600; 338,000; 386,700 | 405,700; 339,800; 397,300 |
+| Task threads, us per event | 6.99; 8.71; 7.51 | 7.03; 8.61; 7.48 |
+| Events per CPU-second | 51,900; 44,200; 49,200 | 51,400; 41,700; 50,200 |
+| p99, s | 5.6; 9.9; 6.3 | 5.1; 9.4; 5.3 |
+| Seconds that the virtual CPUs waited for the host | 2; 33; 1 | 1; 69; 1 |
+
+The pairs differ by 0.5 to 2.7%, not by 13%. Once another task reads its partition, the card runs at about 330,000 events/s on a quiet host, so **400,000 is missed**.
+The cause of the difference was not isolated. The processor is another one, and the card's task can also be limited by its 24 MiB of pending records, since its thread was only 94% busy before the changes.
+A run with a larger `worker.pending-record-buffer` would tell those apart.
+
 ### Wrong guesses
 
 | Guess | Result |
@@ -182,7 +199,7 @@ The seed stopped stalling through other changes, so it proves nothing about that
 
 ## Next steps
 
-1. **The hot partition.** Separate its reader within seconds instead of 30, which raises its rate by a quarter. Hand the outbox over without a copy (2.7% of that thread).
+1. **The hot partition.** Find out why the third pass gains so little in a cluster. Separate its reader within seconds instead of 30, which raises its rate by a quarter. Hand the outbox over without a copy (2.7% of that thread).
 2. **Many tasks.** The tasks of one thread could share one cache, epoch queue and outbox, so that their batches are large.
 3. **One task structure.** Only the output edge is typed. `ChainedTask` still wraps one `Task` per fragment.
 4. **One memory pool** with one rollback rule. Not started.
