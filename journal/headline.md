@@ -269,6 +269,148 @@ of the p99 unused on one machine. It was not raised, because that also lengthens
 `hot-card --rate 125000` at `f5f59768`, with 3 million cards on an idle 32-core machine, seed 349336577, one verified run: p50 115, p99 170 and p99.9 185 ms;
 49,056 events per CPU-second; a watermark p99 of at most 1,000 ms.
 
+## Release 0.2.0 on separate machines
+
+[Many hosts](../benchmarks/README.md#many-hosts) has the commands. Nodes have their default settings apart from `storage.latency=remote` and
+`worker.tasks=10`, use TLS, and are in three zones. Kafka has three replicas, no TLS, and the [recommended settings](../docs/operations/deployment.md#kafka).
+
+The machines are virtual, on shared hosts, with AMD EPYC cores, 4 GB per core, one 24 GB disk and JDK 17. Their speed varies by up to a factor of 2.
+Traffic passes through tunnels that use the machines' own cores: a round trip takes 2 to 6 ms, and a connection carries about 55 MB/s. All use CUBIC
+with `tcp_slow_start_after_idle=0`. One card and one merchant each have 5% of the traffic. Each figure is from one run, which passed verification unless nodes died.
+[production-conditions.md](production-conditions.md) has the build of each run, the latency budget and what each change gained.
+
+| Cluster | Events/s | Cards | Workers | Storage nodes | Coordinators | Brokers | Load hosts |
+|---|---|---|---|---|---|---|---|
+| One eighth | 250,000 | 50 million | 6 x 4 cores | 6 x 4 | 3 x 2 | 6 x 4 | 2 x 4 |
+| Large state | 100,000 | 62,208 | 3 x 4 | 3 x 4 | 3 x 2 | 6 x 2 | 1 x 4 |
+| Full size | 2 million | 400 million | 50 x 4 | 48 x 4 | 3 x 2 | 36 x 4 | 10 x 4 |
+
+### One eighth
+
+**The target of a p99 of 250 ms in every 3 minutes is missed in 3 of 10 intervals.** In the slow seconds of all three, the hypervisor took 1 to 2 of one worker's 4 cores, and every
+checkpoint waits for the slowest worker. The first 10 s, in which the load generator warms up, are excluded. One worker machine was replaced before each run, after it had lost 0.4 to 0.9 cores in earlier runs.
+With three brokers, Kafka alone exceeded 150 ms.
+
+| 15 minutes | 12 partitions | 60 partitions | Target |
+|---|---|---|---|
+| p50 / p99 / p99.9, ms | 163 / 397 / 518 | 146 / 229 / 348 | |
+| p99 of each 3 minutes, ms | **475**, 236, 240, 222, 249 | 206, **270**, 204, 207, **254** | 250 |
+| Most cores stolen from one worker, as a mean of those intervals | 1.0, 0.5, 0.5, 0.3, 0.3 | 0.4, 0.2, 0.2, 0.5, 0.5 | |
+| The same for brokers | 0.9, 0.6, 0.4, 0.9, 0.4 | 0.4, 0.4, 0.4, 0.2, 0.2 | |
+| A stateless relay on the same brokers for 1 minute: p50 / p99, ms | 32 / 52 | 47 / 91 | |
+| Mean p99 of the seconds in which windows close, and of the others, ms | 251, 232 | 212, 198 | 1.2 times |
+| Mean barrier, drain, staging, commit and publication, ms | 17, 47, 20, 8, 39 | 12, 41, 19, 7, 35 | |
+| Events per CPU-second | **18,300** | **18,900** | Twice release 0.1.0 |
+| Cores of workers, storage nodes, coordinators and Kafka | 7.2, 6.0, 0.5, 4.2 | 7.1, 5.7, 0.5, 7.1 | |
+| Bytes that workers send per event, and those to nodes alone | **505**, 426 | **513**, 428 | 400 |
+
+| Runs of about 2 minutes on one set of machines, with 12 partitions and 8 million cards | p50 / p99, ms | Events per CPU-second |
+|---|---|---|
+| Release 0.1.0 | 356 / 660 | 24,500 |
+| This version | 145 / 229 | **21,400** |
+| `storage.latency=none` | 107 / 184 | 24,400 |
+| One card at 100,000 events/s, 4 million cards; each minute | 186 / **272** and 211 / **395** | 21,600 and 22,200 |
+
+One partition with one hot card catches up at 170,000 to 225,000 events/s, which **misses** 400,000. The card's thread is the limit, at 3.3 us per event.
+
+### Large state
+
+The [scale model](../docs/internals/lsm-store.md#state-larger-than-memory) has an estimated 5.2 GB of live state per node. A cgroup limits each storage node, page cache included, to 574 MB: 448 MiB
+for a node without state, plus 2% of the state. The state is thus 9 times the node's whole memory. **These runs change settings:** 24 key groups, 8 tasks per worker and a state cache of 16 MiB.
+The disks read 128 KiB ahead, and serve about 50,000 reads per second.
+
+| Test | Result | Target | |
+|---|---|---|---|
+| One retention period: 21 minutes at 100,000 events/s | It keeps up without a write stall, at a p50 of 165 ms. The p99 per 3 minutes is 223, 235, 285, 352, 266, 330 and 340 ms. | p99 250 ms | **missed** |
+| Device reads per event | 0.74, rising to 0.83 | 0.45 | **missed** |
+| Events per CPU-second | 13,400, falling to 12,500 | No decline | **missed** |
+| Largest store file | 7.07 GB, or 1.36 times the estimated live bytes | 1.35 times | borderline |
+| Storage CPU time per event | 45 us; 29 us in the second minute after a restart without the limit, which still had 0.18 device reads per event | 1.6 times | 1.5 times or more |
+| Favorite merchants, under 547 MB, 3 minutes at 70,000 events/s | p99 220 to 223 ms; 0.89 device reads per event | 250 ms; 0.45 | reads **missed** |
+| One of the three nodes is killed at 70,000 events/s | In a separate run, whose first 3 minutes had a p99 of 240 ms, the job keeps up. The p99 of the next 48 s is 647 ms: 921 in the first second, and normal after 2 s. | p99 500 ms | **missed** |
+| Default settings, so 1,026 shards per node, under 845 MB | Two nodes ran out of heap during the preload, at 2.2 GB | | **failed** |
+| One eighth with default settings, under 630 MB | Three of six nodes died during the preload, at 2.8 GB | | **failed** |
+
+Small nodes with many shards now get a larger heap than in the last two rows. That has not run on a cluster.
+
+### Faults
+
+On one eighth with 12 partitions and 4 or 8 million cards, where the p99 of a normal second is 190 to 230 ms. A gap is the longest time without a score in one partition.
+
+| Fault | Result | Target | |
+|---|---|---|---|
+| All storage nodes pause for 3 s, with workers' links at 600 Mbit/s | Normal 4 s after the pause; no segment is sent twice | 8 s | met |
+| One storage node's link has 50 Mbit/s; another's disk 100 operations and 20 MiB per second; 30 s each | 1.07 and 1.06 times the normal p99 | 1.2 times | met |
+| A second node's disk is slow while the first still catches up | Gap 7.9 s: each write needs one of the two | No wrong result | met |
+| A worker is killed | Gap 0.91 s; normal after 2 s. When it returns, the p99 is 1.0 to 1.4 s for 4 s. | 1 s; 5 s | met |
+| A worker gets a third of one core | It is excluded after 4 s. The p99 peaks at 4.9 s, is under 1 s after 8 s, and normal after 9 s. | 15 s; 30 s | met |
+| A zone is cut off for 70 s, with its brokers | Gap 11.0 s, of which Kafka's failover takes 8.2 s; p99 under 1 s after 20 s, then about 210 ms | Failover plus 2 s; 30 s | gap **missed** |
+| All nodes are killed for 6 s, and storage nodes and coordinators lose their unsynced writes | Gap 18 s; normal after 36 s | No wrong result | met |
+
+### Full size
+
+One run with 500 tasks and 100 partitions had these tests in order, and 2.2 billion events. Its output is right, but **it misses the p99 of 250 ms**. No machine was left out or replaced.
+
+| Test | Result | Target | |
+|---|---|---|---|
+| 2 million events/s: the first 5 of 10 minutes | p50 268 ms, p99 432 ms, p99.9 651 ms | p99 250 ms | **missed** |
+| All 10 minutes | p99 141 s. After 6.5 minutes, the worker that read the hot card's partition lost 1 to 2 cores, and was not excluded. | p99 250 ms | **missed** |
+| Events per CPU-second | 19,000: as on one eighth | 80% | met |
+| A worker machine is destroyed | Gap 3.02 s; the p99 peaks at 4.7 s, and is about 300 ms after 18 s | 3 s; 250 ms in 15 s | **missed** |
+| A storage node restarts with an empty disk | The p99 of a second stays at 230 to 370 ms. Its 10.6 GB take 225 s, which include the next test. | No wrong result | met |
+| A zone is cut off for 45 s, with its brokers | Gaps of 12.5 to 19 s, then 1.4 million events/s. The hot card's partition falls 84 s behind. | No wrong result | met |
+| Input at 4.5 million events/s, with two storage nodes partly cut off | 2.8 million events/s; the hot card's partition about 170,000 | 4 million | **missed** |
+| From 240 to 490 tasks, at 1 million events/s | Gap 1.8 s | 2 s | met |
+| From 490 to 980 tasks, with two workers per machine | Gap 5.3 s. Then 7 checkpoints per second with 1,040 control messages each; the coordinators use 0.9 cores. | Checkpoints complete | met |
+
+| Cores at 2 million events/s | Workers | Storage | Coordinators | Kafka |
+|---|---|---|---|---|
+| Processes | 62 | 42 | 0.9 | 31 |
+| Whole machines, with the tunnels | 100 | 76 | 2.2 | 60 |
+
+Each phase waits for the slowest of 50 workers or 36 brokers. The mean barrier, drain, staging, commit and publication take 51, 52, 31, 19 and 75 ms, or 228 ms together.
+
+## Release 0.3.0 against 0.2.0
+
+Release 0.3.0 ran alternately with 0.2.0 on an idle machine with 32 cores, with `benchmarks/run headline --sampled --seconds 40 --workload-set cards=2000000`. All six runs passed
+verification. Its median efficiency is 18% lower: 13% on workers and 25% on storage nodes.
+
+| At 300,000 events/s | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Events per CPU-second | 38,600 / 42,892 / 41,269 | 31,433 / 33,706 / 37,020 |
+| Latency p99, ms | 263 / 172 / 188 | 189 / 183 / 181 |
+
+The three full headline runs of 0.2.0 at `b9044af`:
+
+| CPU time per event, us | Measured | Roofline, estimated from unit costs |
+|---|---|---|
+| Workers, with the Kafka clients | 12.6 to 14.0 | 6 |
+| Of that: tasks; main loops; output | 9.4 to 10.7; 2.0; 0.7 | |
+| Storage nodes, all three | 10.4 to 11.0 | 8 with every key indexed in memory, 48 for RocksDB |
+| Of that: reads; main loops; applying writes; flushes | 3.7; 2.2; 1.2; 0.9 | |
+| Coordinators | 0.8 | 0.7 |
+| Total | 23.7 to 25.7 | 18.5 would be twice Flink's best |
+| Kafka, not in the total | 2.1 to 2.3 | |
+
+## Components of release 0.2.0
+
+| Benchmark | Time per operation |
+|---|---|
+| `StateCacheBenchmark`: look up and write one entry, with and without batched prefetch | 326 and 532 ns |
+| `TrackerBenchmark`: one record of one hot key | 307 to 318 ns |
+| `TrackerBenchmark`: one record of a cold key, with its read early or late | 482 or 542 ns |
+
+These are means of three iterations on an 8-core virtual machine, and JMH's error bounds are as large as the values.
+[Store](../docs/internals/lsm-store.md#measurements) has the store's figures, and the commands; `org.openjdk.jmh.Main engine` runs these.
+
+`TaskBenchmark` prints a task thread's CPU time and allocation per event of the fraud job. To compare two builds, run both at once on one core. Their checksums must be equal.
+
+```sh
+taskset -c 0 java -Xmx2g -XX:+UseG1GC -cp 'benchmarks/micro/target/classes:benchmarks/micro/target/lib/*' \
+    io.keylane.benchmarks.task.TaskBenchmark --workload benchmarks/checker/workloads/standard.properties \
+    --set cards=1000000 --set event_time_rate=75000 --events 1000000 --seed 7
+```
+
 ## After the second pass over the record path
 
 `headline` and `flink-local/backlog` with 2 million cards and 12 million events, alternately on an idle machine with 32 cores, with fresh seeds and sampled verification. Flink has the job's new JSON codec.

@@ -3,7 +3,7 @@
 ## Problem
 
 The first release met 250 ms only on one machine with an unreplicated broker. On one eighth of the full cluster it had 670 to 1,020 ms, and
-nothing told which step took the time. [Performance](../docs/reference/performance.md#separate-machines) has the machines and the final figures.
+nothing told which step took the time. [headline.md](headline.md#release-020-on-separate-machines) has the machines and the final figures.
 Each figure here is from one run at 250,000 events/s. Runs of the job were verified. Unless stated, they had 6 or 8 million cards and lasted 60 to 110 s.
 
 ## Measuring the phases
@@ -176,7 +176,7 @@ Failed runs were stopped, and so not verified.
 | 430 MB | 100,000 of 200,000 events/s at 0.6 GB per node: write stalls for a quarter of the time, and half of all reads refused. Each node also had 12,000 major page faults, so later runs have a read-ahead of 128 KiB. |
 | `8063d67`, 507 MB | Kept up at 170,000/s until 4.3 GB. Then 2.0 block reads per event, and 45,000 to 60,000/s: workers left a briefly slow replica for cold ones, and each replica flushed by itself. |
 | `aa6dc21` and `e4c68d19`, 574 MB | Two of three nodes ran out of heap. The dumps had 112 to 120 MB of flushed memtables, which a long run comparison kept alive. |
-| `f1bcb8d8`, 574 MB | Keeps up for a retention period; see [Performance](../docs/reference/performance.md#large-state). I took the first minutes' p99 of 213 ms for the result, but it rose to 266 to 352. Later, disk writes peak at 270 instead of 100 MB/s; the cause was not isolated. |
+| `f1bcb8d8`, 574 MB | Keeps up for a retention period; see [headline.md](headline.md#large-state). I took the first minutes' p99 of 213 ms for the result, but it rose to 266 to 352. Later, disk writes peak at 270 instead of 100 MB/s; the cause was not isolated. |
 | `382871ff`, default settings, 845 MB | 20,000 runs per node, write stalls for half of the time, and two nodes out of heap at 2.2 GB |
 | Production conditions with 516 shards per node: `2be52ea`, 560 MB, 10 million cards; verified | 150,000 to 210,000 of 250,000/s, with 1.3 device reads per event and a full collection every 2 s |
 | The same at `24a7a87e`, 630 MB, 50 million cards | Write stalls during the preload. At 2.8 GB, three of six nodes died, two of them out of heap. The limit left only 20 MB above what 516 shards need. |

@@ -69,7 +69,7 @@ has 2.55 GB of live bytes, which falls to 2.23 GB as the preload expires. It ver
 
 The budgets have the proportions of a node with 2 TB. The page cache was not limited and served the newest small tables, so **block reads** is the figure to expect from the
 device. Figures are per event, over three nodes: the median and range of intervals of 5 million events, from 3 million after the preload on. Each row is one run
-on a busy machine, so CPU times vary by about 20%. [Performance](../docs/reference/performance.md#large-state) has whole clusters.
+on a busy machine, so CPU times vary by about 20%. [headline.md](headline.md#large-state) has whole clusters.
 
 | Memory | Heap + off-heap, MiB | Intervals | Block reads | Lookups, us | Writes and merges, us |
 |---|---|---|---|---|---|
