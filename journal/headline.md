@@ -370,17 +370,9 @@ One run with 500 tasks and 100 partitions had these tests in order, and 2.2 bill
 
 Each phase waits for the slowest of 50 workers or 36 brokers. The mean barrier, drain, staging, commit and publication take 51, 52, 31, 19 and 75 ms, or 228 ms together.
 
-## Release 0.3.0 against 0.2.0
+## CPU time of release 0.2.0
 
-Release 0.3.0 ran alternately with 0.2.0 on an idle machine with 32 cores, with `benchmarks/run headline --sampled --seconds 40 --workload-set cards=2000000`. All six runs passed
-verification. Its median efficiency is 18% lower: 13% on workers and 25% on storage nodes.
-
-| At 300,000 events/s | 0.2.0 | 0.3.0 |
-|---|---|---|
-| Events per CPU-second | 38,600 / 42,892 / 41,269 | 31,433 / 33,706 / 37,020 |
-| Latency p99, ms | 263 / 172 / 188 | 189 / 183 / 181 |
-
-The three full headline runs of 0.2.0 at `b9044af`:
+[correctness-costs.md](correctness-costs.md) compares 0.3.0 with it. The three full headline runs of 0.2.0 at `b9044af`:
 
 | CPU time per event, us | Measured | Roofline, estimated from unit costs |
 |---|---|---|
