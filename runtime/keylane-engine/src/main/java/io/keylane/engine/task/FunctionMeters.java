@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.api.function.Counter;
 import io.keylane.api.function.Histogram;
+import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Meter;
 import java.util.Arrays;
@@ -18,10 +19,12 @@ public final class FunctionMeters {
 
     private static final int MAX_BUCKET_COUNT = 100;
 
+    private final EventLoop loop;
     private final TaskMeters taskMeters;
     private final BooleanSupplier isShadowRunning;
 
-    FunctionMeters(TaskMeters taskMeters, BooleanSupplier isShadowRunning) {
+    FunctionMeters(EventLoop loop, TaskMeters taskMeters, BooleanSupplier isShadowRunning) {
+        this.loop = loop;
         this.taskMeters = taskMeters;
         this.isShadowRunning = isShadowRunning;
     }
@@ -59,8 +62,8 @@ public final class FunctionMeters {
 
     /** A warm-up needs no check, because it has a registry of its own. */
     private BooleanSupplier createSpeculationCheck() {
-        Thread taskThread = Thread.currentThread();
-        return () -> Thread.currentThread().equals(taskThread) && isShadowRunning.getAsBoolean();
+        BooleanSupplier isOnTaskLoop = loop.createOwnershipCheck();
+        return () -> isOnTaskLoop.getAsBoolean() && isShadowRunning.getAsBoolean();
     }
 
     private void checkName(String name, Meter.Type type) {

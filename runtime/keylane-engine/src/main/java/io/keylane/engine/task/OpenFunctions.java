@@ -29,7 +29,7 @@ final class OpenFunctions {
 
     OpenFunctions(TaskContext context, TaskMeters taskMeters, BooleanSupplier isShadowRunning) {
         this.context = context;
-        meters = new FunctionMeters(taskMeters, isShadowRunning);
+        meters = new FunctionMeters(context.loop(), taskMeters, isShadowRunning);
     }
 
     void openFunctions() {

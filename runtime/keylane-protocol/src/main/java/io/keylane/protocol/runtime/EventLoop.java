@@ -1,6 +1,7 @@
 package io.keylane.protocol.runtime;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** Runs actions one at a time. Any thread may call it. An action that throws ends the process. */
 public interface EventLoop extends Executor {
@@ -22,6 +23,12 @@ public interface EventLoop extends Executor {
      */
     default void executeInBatch(Runnable action) {
         execute(action);
+    }
+
+    /** Returns a check of whether its caller runs on this loop's thread. Only the loop's own actions may create one. */
+    default BooleanSupplier createOwnershipCheck() {
+        Thread owner = Thread.currentThread();
+        return () -> Thread.currentThread().equals(owner);
     }
 
     ScheduledAction schedule(long delayNanos, Runnable action);
