@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.engine.model.Seeds;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalRecoverySimulationTest {
     private static final int SEED_COUNT = 60;
@@ -19,6 +21,13 @@ class LocalRecoverySimulationTest {
                         RandomRun.runLocalRecoverySeed(seed).getChecker().getMoveCount()));
 
         assertThat(moveCount).as("moves of a lane").hasPositiveValue();
+    }
+
+    /** These seeds run a record between one session's cleanup timer and another's firing timer of the same time. */
+    @ParameterizedTest
+    @ValueSource(longs = {2009235, 2014994})
+    void firesSessionOnceForRecordBetweenTimersOfOneTime(long seed) {
+        RandomRun.runLocalRecoverySeed(seed);
     }
 
     @Test

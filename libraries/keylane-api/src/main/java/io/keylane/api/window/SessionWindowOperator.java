@@ -166,10 +166,24 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
             storeSession(merged, context);
             long firingTimeMillis = getFiringTime(merged.window());
             if (firingTimeMillis <= watermark) {
+                deletePendingFiringTimers(context);
                 setCleanupTimer(merged.window(), context);
                 fireWindows(key, List.of(merged), context);
             } else {
                 moveFiringTimer(merged.window(), context);
+            }
+        }
+
+        /**
+         * The key's watermark reaches a time with the first timer of that time. If that is another session's cleanup
+         * timer, the firing timer of a touched session is still pending, and would repeat this record's firing.
+         */
+        private void deletePendingFiringTimers(KeyContext<O> context) {
+            for (Session<S> session : touched) {
+                long firingTimeMillis = getFiringTime(session.window());
+                if (firingTimeMillis > context.getWatermark()) {
+                    context.deleteTimer(firingTimeMillis, formatFiringTag(session.window()));
+                }
             }
         }
 

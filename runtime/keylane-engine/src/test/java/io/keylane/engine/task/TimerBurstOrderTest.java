@@ -46,6 +46,36 @@ class TimerBurstOrderTest {
         assertThat(scenario.outputs).hasSize(KEY_COUNT + 1).contains("100 is late", "299 has 2");
     }
 
+    /** At time 30, each key has the cleanup timer of its session [0, 5) and then the firing timer of [25, 30). */
+    @Test
+    void firesSessionOnceForRecordBetweenTimersOfOneTime() {
+        TaskScenario scenario = new TaskScenario(
+                events -> events.keyBy(Event::key, Serializers.STRING, EVENTS)
+                        .window(Windows.createSessions(Duration.ofMillis(5)), Event::timeMillis)
+                        .withAllowedLateness(Duration.ofMillis(20))
+                        .countRecords("sessions")
+                        .filter(result -> result.window().startMillis() == 25)
+                        .map(result -> result.key() + " has " + result.value()),
+                LIMITS,
+                TaskTiming.DEFAULT);
+        List<String> keys =
+                IntStream.range(0, KEY_COUNT).mapToObj(Integer::toString).toList();
+        keys.forEach(key -> scenario.sendEvent(key, 0, ""));
+        keys.forEach(key -> scenario.sendEvent(key, 25, ""));
+        scenario.commitInput();
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(30));
+        scenario.sendEvent("clock", 35, "");
+        scenario.runUntil(() -> !scenario.outputs.isEmpty());
+
+        keys.forEach(key -> scenario.sendEvent(key, 25, ""));
+        scenario.commitInput();
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(scenario.outputs)
+                .doesNotHaveDuplicates()
+                .containsAll(keys.stream().map(key -> key + " has 2").toList());
+    }
+
     @Test
     void restoresWatermarkOfFragmentThatIsAheadOfLastFragment() {
         LambdaFunction<String> last = new LambdaFunction<>(List.of(), (event, reader) -> context -> {
