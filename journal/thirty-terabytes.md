@@ -11,8 +11,8 @@ All runs had one machine. "Idle" is one with 32 EPYC cores and no other user; th
 
 | Capability | Target | Small | Large | Verdict |
 |---|---|---|---|---|
-| Rebuild: rate | 90% | Not timed | 2.6 and 3.1 GB: 99.7 and 99.9% | Met at one size |
-| Rebuild: p99 | 1.2 times | Not timed | 0.87; after an erasure 1.41 | Missed after an erasure |
+| Rebuild: rate | 90% | 0.3 GB: 99% | 2.6 and 3.1 GB: 99.7 and 99.9% | Met |
+| Rebuild: p99 | 1.2 times | 1.17; after an erasure 1.14, 1.17, 1.07 | 0.87; after an erasure 1.41 | Missed once, at the large size |
 | Returning node: read per missed byte | 3 | 2 million cards: 0.9 | 20 million: 1.0 | Met; once 3.8, shortly after a rebuild |
 | Disk per live byte | 1.35 | 116 MB: 1.28 used, 1.37 in the file | 1.1 GB: 1.26 and 1.28 | Met, except for the small file |
 | Heap of a synthetic shard | The default | 110 GB: 36 MB | 1,073 GB: 212 MB | Met |
@@ -27,7 +27,23 @@ All runs had one machine. "Idle" is one with 32 EPYC cores and no other user; th
 | Conversion: likewise | 3.5 | 1.6; 2.4 | 3.1; 4.0 | Not reliably met |
 | [Reads per event at 2%](large-state.md) | 0.5 | 0.61 in one store | No cluster ran | Missed |
 | [Five coordinators](five-coordinators.md) | Commits continue | `FiveCoordinatorsTest` | | Met with five zones |
-| One shard: merge, copy, restore | 25 GB | 2.6 GB: 5.4, 3.4, 3.6 s | 25.4 GB, idle: 73 s, 59 s, not completed | Restore not shown |
+| One shard: merge, copy, restore | 25 GB | 2.6 GB: 5.4, 3.4, 3.6 s | 25.4 GB, idle: 73 s, 59 s, not completed | Restored only up to 6.1 GB |
+
+## Rebuilds at a tenth of the size
+
+`maintenance.py rebuild erase rebuild rebuild rebuild` had a tenth of the cards, event rate and repair rate: 2 million, 10,000 per second and 13 MiB.
+
+| Rebuild | MiB/s | Copied; digested, MB | Mean p99, ms; in the 10 s before |
+|---|---|---|---|
+| Before the erasure | 12.88 | 300; 159 | 205; 175 |
+| After it | 12.98 | 300; 501 | 197; 173 |
+| Again | 12.92 | 347; 570 | 172; 147 |
+| Again | 12.90 | 381; 667 | 192; 179 |
+
+Three times the digests did not raise the p99 here. The p99 without a rebuild varies from 140 to 184 ms, and the ratio of 1.41 had the lowest of those, so it may be noise. The large size was not repeated, and nothing was changed.
+The erasure itself took 21 s, with a mean p99 of 296 ms and a longest gap of under 1 s.
+
+With `--kills`, 500,000 cards and a repair rate of 2 MiB, an erasure, a rebuild of 16 s and a return of 14 s passed verification. The longest output gap was 5.6 s.
 
 ## S3: the fixed costs were the bottleneck
 
@@ -60,6 +76,9 @@ The first row's import left the sampled state unchanged, and both exports of the
 
 `LargeShardBenchmark` uses the store alone, with values of 1,000 bytes in random key order. The fill took 6.6 s for 2.6 GB, and 148 s for 25 GB on the other machine. The live heap was at most 727 MB.
 The run's own timeout ended it during the restore, so the large shard's entries were not verified. The sizes ran on different machines, so their ratio of 13 to 17 does not show the growth.
+
+On the busy machine, 0.6 and 6.1 GB took 2.5 and 37 s to merge, 1.2 and 19 s to copy, and 1.0 and 11.5 s to restore, with all entries verified. That is 11 to 16 times as long for ten times the bytes.
+The load rose meanwhile, and the cause was not isolated.
 
 ## Unplanned partitions: not built
 
