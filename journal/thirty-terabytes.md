@@ -16,7 +16,7 @@ All runs had one machine. "Idle" is one with 32 EPYC cores and no other user; th
 | Returning node: read per missed byte | 3 | 2 million cards: 0.9 | 20 million: 1.0 | Met; once 3.8, shortly after a rebuild |
 | Disk per live byte | 1.35 | 116 MB: 1.28 used, 1.37 in the file | 1.1 GB: 1.26 and 1.28 | Met, except for the small file |
 | Heap of a synthetic shard | The default | 110 GB: 36 MB | 1,073 GB: 212 MB | Met |
-| Largest per smallest node | 1.15 | 31 MB: 1.27, since shards under 16 MiB count as equal | Under 1.15 in the planner's test | Met only without data |
+| Largest per smallest node | 1.15 | 31 MB: 1.27, since shards under 16 MiB count as equal | 304 MB, 16 shards on six nodes: 1.27 | Missed on real nodes, cause not isolated; met in the planner's test |
 | S3 upload per node | 100 MB/s | 0.53 GB: up to 39 | 4.9 GB, idle: 144, 175, 177 | Met at the large size |
 | S3 restore per node | 100 MB/s | 0.53 GB: up to 60 | 4.9 GB, idle: 105, 171, 146 | Met at the large size |
 | Increment: read per changed byte | 3 | 0.07 GB: 1.21 | 0.67 GB: 1.11 | Met |
