@@ -21,3 +21,23 @@ A trial on 0.3.0 added a history source to a live job: 47,825 values came from i
 
 The backfill's sources have no event time, so they hold back no timer. Their end is a fact of a checkpoint, and a new attempt passes it to tasks and gateways in the catalog.
 The price: only rolling state can be backfilled, and an invalid row of the history fails the live job.
+
+`benchmarks/features backfill` sends 10,000 payments/s to two workers, and adds ten features with 400,000 payments of history and 300,000 of the topic. Three runs on 11 cores, all verified:
+
+| Existing operator | Score p99, ms | Timer p99, ms |
+|---|---|---|
+| Before | 160, 169, 173 | 266, 274, 278 |
+| During the backfill, from 3 s after the upgrade's gap | 176, 176, 189 | 272, 272, 289 |
+| The 5 s around the last attempt's start | 591, 520, 388 | 622, 534, 435 |
+| After | 141, 121, 130 | 231, 207, 221 |
+
+The backfill stays within 1.1 times the earlier p99. That baseline is 15 s after a cold start; against the later p99, scores are at 1.2 to 1.5.
+The target of one gap of 2 s is missed twice. The upgrade restarts the workers' JVMs, and published nothing for 5.5, 4.1 and 4.1 s. The last attempt paused for 398, 291 and 246 ms.
+Starting the new workers before the old ones stop would shorten the first, and a flag in the commit notice would remove the second. Neither is built.
+
+A fault test found that a job's second backfill was refused as a renamed source, since it reads the same topic as the first.
+
+## CSV as people save it
+
+Of 73 variants of one file, a space after the delimiter was the only silent misread: it became part of a string, and so of a key. Unquoted cells are now trimmed.
+An integer may end in `.0`, but not in `.000`, which may be thousands. Other forms of numbers and dates, and lines above the header, are refused with their cause.

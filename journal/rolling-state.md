@@ -47,3 +47,36 @@ The job's watermark is no such bound, because partitions and records run ahead o
 | The mark followed the highest partition watermark down, also when an import dropped that source | It is never lowered, and the expiry limit counts as a watermark. After `lower-watermark`, a state can thus be incomplete for longer than necessary. |
 
 Recording the highest event time in each checkpoint would be exact, but would not help with 0.3.0. The bound misses future-dated records, and those above a watermark that was lowered just before the upgrade.
+
+## Against the targets
+
+Three runs with fresh seeds and verified output, two tasks on three or four cores, while other cases used the rest of a 32-core machine. The first run was slower in each case.
+Tumbling windows and sessions fire about once per payment here.
+
+| Case | Payments, cards | CPU, us per payment | Target | Result |
+|---|---|---|---|---|
+| One value state | 6M, 300,000 | 10.3, 9.1, 9.1 | | |
+| Rolling, 10 payments per card and longest window | 6M, 300,000 | 22.8, 17.8, 18.1 | 3 times a value state | 2.0 to 2.2 |
+| Rolling, 10,000 | 6M, 300 | 30.3, 25.5, 26.1 | The same; 1.5 times the row above | 2.8 to 2.9; 1.3 to 1.4 |
+| One card | 3M, 1 | timeout at 60 s, 27.4, 26.1 | 100,000 per second | **72,000**, with start-up |
+| Rolling | 1.5M, 75,000 | 29.2, 28.3, 26.1 | | |
+| Flink's `OVER` windows, heap state | 1.5M, 75,000 | 103.8, 88.8, 87.6 | Twice the row above | 3.1 to 3.6 |
+| One value state | 5M, 200,000 | 10.6, 9.7, 9.6 | | |
+| Tumbling | 5M, 200,000 | 26.1, 21.0, 21.3 | 1.5 times a value state | **2.2 to 2.5** |
+| Sessions | 5M, 200,000 | 37.5, 31.9, 34.3 | 1.5 times tumbling | **1.4 to 1.6** |
+| 30 days, sliding daily | 5M, 100 | 13.2, 9.3, 9.0 | | |
+| Sliding hourly, which fires 24 times as often | 5M, 100 | 18.3, 13.3, 13.2 | Equal | **1.4 to 1.5** |
+| One value state | 2.7M, 2,000 | 13.3, 9.8, 9.1 | | |
+| Four seeks and a map write | 2.7M, 2,000 | 42.5, 31.8, 30.4 | About four point reads | 5 to 7 us more per seek; a point read was not timed apart |
+
+Flink with RocksDB took 1,824 us in one run of 300,000 payments on a busy machine.
+
+Two changes for busy keys gained 2 to 9% of the CPU time with 10,000 payments per window (44.0, 33.8, 30.2 before; 42.9, 30.9, 28.7 after), and 4 to 6% on one card. They were not timed apart:
+
+| Change | Share of one card's profile before |
+|---|---|
+| An appended leaf extends its ancestors' spans, instead of merging 16 children per level. The root has no span. | 10% |
+| A cache of sketch estimates, since most records change no register | 5%; 14% with 100 cards |
+
+I expected 15%. What remains grows with the head's roughly 80 points: decoding has 15% of the samples, encoding 9% and merging 23%. The target needs a head that stays decoded between a key's records.
+This workload never fills the two longest windows, so a card that is hot for a month costs more.
