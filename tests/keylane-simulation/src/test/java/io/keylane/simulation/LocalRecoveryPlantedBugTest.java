@@ -36,7 +36,7 @@ class LocalRecoveryPlantedBugTest {
                                         "engine.worker.EpochCollector",
                                         "moved.toWorkerEpoch().getCursor(sender)",
                                         "(epoch - 1)")),
-                        "recoversFromCrashAtFirstCommitAfterMove",
+                        "recoversFromCrashAtCommitOfPadding",
                         "(P[1245]|.*Epoch out of order)"),
                 Arguments.of(
                         named(

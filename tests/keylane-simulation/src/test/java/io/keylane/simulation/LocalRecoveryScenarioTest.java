@@ -126,6 +126,23 @@ class LocalRecoveryScenarioTest extends Scenario {
         cluster.waitUntilCaughtUp();
     }
 
+    /** Without a durable epoch of the successor, each commit after the move has the acknowledgment of its padding. */
+    @Test
+    void recoversFromCrashAtCommitOfPadding() {
+        getWorker(3).losePower();
+        Runnable releaseFrames =
+                holdMessages((receiverName, message) -> message instanceof StorageMessage.OutboxResponse
+                        || (message instanceof ExchangeMessage && getAttempt() > firstAttempt));
+        cluster.appendRecords(200);
+        runWithInputUntil(() -> cluster.getChecker().getMoveCount() == 1);
+
+        cluster.getWorkers().forEach(Host::kill);
+        releaseFrames.run();
+        cluster.startHosts();
+
+        cluster.waitUntilCaughtUp();
+    }
+
     @Test
     void restartsAllWorkersWhenHostOfGuestIsLost() {
         getWorker(3).retire();
