@@ -23,6 +23,9 @@ final class Keylane {
     static final Duration TIMEOUT = Duration.ofMinutes(5);
     static final int PORT_COUNT = 100;
 
+    /** A command prints one such line every 2 s, so their count depends on the machine's speed. */
+    private static final String PROGRESS_PATTERN = "[A-Z][a-z ]+: (\\d+%|waiting for ).*";
+
     record Result(int exitCode, String output, String errors) {
         Result requireSuccess() {
             assertThat(exitCode).as("exit code; output:%n%s%s", output, errors).isZero();
@@ -33,7 +36,8 @@ final class Keylane {
         void requireFailure(String... expectedTexts) {
             assertThat(exitCode).as("exit code; output:%n%s%s", output, errors).isNotZero();
             assertThat(errors).contains(expectedTexts).doesNotContain("\tat ");
-            assertThat(errors.lines()).hasSizeLessThanOrEqualTo(3);
+            assertThat(errors.lines().filter(line -> !line.matches(PROGRESS_PATTERN)))
+                    .hasSizeLessThanOrEqualTo(3);
         }
 
         JsonNode parseJson() {
