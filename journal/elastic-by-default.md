@@ -75,6 +75,17 @@ had 180 ms between the commits around the first move and 65 ms around the second
 
 Wrong guess: that reads which storage fences before the assignment arrives wait for their retry timeout. With that delay at 30 ms, repeating them at once changed nothing in the simulation, and was not kept.
 
+## The checks before a change of the default
+
+| Check, with `elastic` forced and local recovery, on `4cae9c2a` | Result |
+|---|---|
+| 25,000 of the required 50,000 new seeds (2000000 to 2024999) | 11 failed. Nine left the job stopped before its replay had ended, which `5dacb870` fixes. Two showed [a session that fires twice](bugs/simulation-session-fires-twice.md), in any mode. All 11 are now tests. |
+| `keylane chaos --tls` for 30 minutes, seed 729783213 | Passed |
+| Its cases, and the scripts of `repro/history`, `power` and `backup` | Not run |
+| [Independent histories](release-check-0.4.md) | No violation |
+
+The checks are incomplete, and the seeds precede both fixes, so the default stays `aligned`. To change it, set `checkpoint.mode=auto` and `worker.local-recovery=true`.
+
 ## Not built
 
 - Dividing a lost worker's tasks among several survivors. Each part would need its own epochs, cursors and output stream.

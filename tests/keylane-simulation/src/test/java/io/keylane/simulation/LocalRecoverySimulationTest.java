@@ -30,6 +30,13 @@ class LocalRecoverySimulationTest {
         RandomRun.runLocalRecoverySeed(seed);
     }
 
+    /** These seeds request a stop during a replay that fails for a transient cause. */
+    @ParameterizedTest
+    @ValueSource(longs = {2002575, 2004859, 2006948, 2011402, 2013140, 2013848, 2014877, 2020587, 2020753})
+    void finishesReplayAfterTransientFailure(long seed) {
+        RandomRun.runLocalRecoverySeed(seed);
+    }
+
     @Test
     void keepsPromisesInAutoMode() {
         Seeds.runSeeds(SEED_COUNT / 2, RandomRun::runAutoModeSeed);
