@@ -1,7 +1,7 @@
 # The check of release 0.4.0
 
 A model that wrote none of the checked code recorded what clients sent and received, on real processes, and compared that with sequential models.
-Two clusters shared 4 cores of an overloaded machine, so no time limit was judged, and the rates were 200 to 2,400 records per second.
+Two or three clusters shared 4 cores of an overloaded machine, so no time limit was judged, and the rates were at most 3,000 records per second.
 
 ## Method
 
@@ -66,7 +66,7 @@ Wrong guess: that a rule which a slow follower has not replicated yet would acti
 | 41001 | `4775c410` | elastic | Exports | 255,690 | 0 | 9 | 32 | Correct |
 | 41002 | `4775c410` | elastic | Restart, S3 restore, added partition, upgrade | 141,226 | 7,586 | 2 | 13 | Correct (a) |
 | 41003 | `4775c410` | elastic | Erasures, S3 increments and restores, bursts | 215,249 | 16,691 | 5 | 25 | Correct |
-| 41004 | `135e8835` | elastic | Broadcast state, calls, erasures, killed broker, rescaling | 110,919 | 8,239 | 4 | 26 | Correct |
+| 41004 | `135e8835` | elastic | Broadcast state, calls, erasures, rescaling | 110,919 | 8,239 | 4 | 26 | Correct |
 | 41005 | `135e8835` | aligned, chained | Broadcast state, calls, restores, added partitions | 60,927 | 8,597 | 3 | 18 | Correct |
 | 41006 | `1e14f736` | elastic | Backfills, restore, import, rolled-back upgrades | 61,939 | 11,596 | 2 | 19 | Correct |
 | 41007 | `120a9788` | auto | Killed S3 commands, import, transactions, idle timeout | 131,147 | 10,062 | 2 | 8 | Correct |
@@ -75,6 +75,13 @@ Wrong guess: that a rule which a slow follower has not replicated yet would acti
 | 41010 | `120a9788` | auto | S3 savepoints, erasures and restores during repairs at 2 MiB/s | 150,896 | 16,476 | 4 | 9 | Correct |
 | 41011 | `b462ab52` | auto | Backfills with a restore, an import and an added partition | 165,646 | 15,980 | 1 | 39 | Correct |
 | 41012 | `b462ab52` | elastic | With the fix: `--stop` and restore without workers | 12,896 | 2,835 | 1 | 6 | Correct |
+| 41013 | `5c7d1b31` | auto | 1 MiB cache, bursts, killed broker, rescaling, added partition, backfill | 385,794 | 11,954 | 3 | 26 | Correct |
+| 41014 | `5c7d1b31` | aligned, chained | 1 MiB cache, bursts, calls, changes of the publishing mode, savepoints | 222,692 | 11,107 | 8 | 15 | Correct |
+| 41015 | `5c7d1b31` | auto | 8 erasures with repairs and restores. The key's bytes were in the nodes' files before each, and in none afterwards. | 97,108 | 14,862 | 3 | 27 | Correct |
+| 41016 | `a0e418f4` | auto | Four losses of all coordinator logs, one during a backfill; an unplanned partition | 150,922 | 11,170 | 3 | 24 | Correct |
+| 41017 | `a0e418f4` | default | Backfills, S3 savepoint, killed restore, erasure, a failing destination | 217,304 | 14,229 | 3 | 19 | Correct |
+| 41020 | `1c58aab0` | default | Release source: broadcast state, calls, backfills, S3 savepoints, erasure, restore, added partition | 159,983 | 14,332 | 4 | 23 | Correct |
+| 41021 | `1c58aab0` | auto | Release source: broadcast state, calls, backfills, erasure, restore, an export without workers | 135,456 | 12,614 | 3 | 17 | Correct |
 
 (a) The checker first failed on an export that lacked the added partition, and passed on the same record once it read that as offset 0.
 (b) The checker expected no late record, and `status` counted 755: exactly the rolling values that were marked incomplete.
@@ -93,6 +100,12 @@ The savepoint and the export went into a new cluster, the latter with `--unchang
 
 Each run had 38,000 to 82,000 records, on `4775c410` or `b462ab52`. Three first failed P3, because the recorder could not poll the earlier release's checkpoints; they were repeated with those from its `keylane checkpoints`.
 
+The three runs of 0.3.0, and the data directory and savepoint of 0.1.0, were repeated on the release source, `1c58aab0`, and were correct. Three of them first showed an error of the check itself:
+
+- Two reported a checkpoint as disappeared, because the checker read the earlier release's final list before the polled ones.
+- The data directory of 0.1.0 showed 156 duplicates. That release publishes only in transactions, SIGKILL had left one open, and the recorder read `read_uncommitted`.
+  The same topics had no duplicate under `read_committed`, which 0.1.0 requires, and passed the checker.
+
 ## Not covered
 
-Unplanned additions of partitions, several brokers, TLS, power loss, the loss of two coordinator logs, regional recovery, the bytes on the disks after an erasure, a backfill from files, and a real S3 service: the server was Moto on loopback.
+Windows, several brokers, TLS, power loss, regional recovery, a backfill from files, and a real S3 service: the server was Moto on loopback.
