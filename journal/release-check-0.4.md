@@ -109,3 +109,16 @@ The three runs of 0.3.0, and the data directory and savepoint of 0.1.0, were rep
 ## Not covered
 
 Windows, several brokers, TLS, power loss, regional recovery, a backfill from files, and a real S3 service: the server was Moto on loopback.
+
+## The scripted checks
+
+They ran side by side on one overloaded machine. `1c58aab0` has the release's product source.
+
+| Check | Code | Result |
+|---|---|---|
+| `keylane chaos --tls`, 30 minutes, aligned | `3b9ffa4f` | Passed. [Elastic](elastic-by-default.md#the-checks-before-a-change-of-the-default) passed on `4cae9c2a`. |
+| Six chaos cases, aligned: `export_during_restart`, `interrupted_upgrade`, `invalid_records`, and kills during a rescale, a savepoint and an upgrade | `1c58aab0` | Passed. The other cases were not run. |
+| The three Kafka faults | `1c58aab0` | Passed, with gaps of 9.6 and 12.7 s |
+| The power-loss soak: ext4, 150 s, 8 faults | `1c58aab0` | Passed |
+| The scripts of earlier bugs, with the upgrade step for dead letters | `1c58aab0` | `power-7` was incomplete, because its planted divergence was not found. **`storage-5` failed:** a storage node did not recover in two starts, without an `OutOfMemoryError`. |
+| One hour of sustained load; 50,000 seeds on the release's source | | Not run |
