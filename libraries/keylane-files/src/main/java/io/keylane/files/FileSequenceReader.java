@@ -151,11 +151,12 @@ final class FileSequenceReader<T> implements SourceReader<T> {
 
     /** Returns whether the task needs the next line too. */
     private boolean previewLine(int partition, LineBlock<T> lines, int index, SourceOutput<T> output) {
+        long lineNumber = lines.getLineNumber(index);
         try {
-            return output.previewRecord(partition, lines.getValue(index));
+            return output.previewRecord(partition, lineNumber, lines.getValue(index));
         } catch (RuntimeException exception) {
             // A malformed line has no event time. After any other failure, the line may yet be read with an early one.
-            return exception instanceof MalformedBytesException;
+            return exception instanceof MalformedBytesException || output.isSkipped(partition, lineNumber);
         }
     }
 

@@ -574,7 +574,7 @@ class JsonLinesSourceTest {
 
         /** A row with amount 0 has no event time. */
         @Override
-        public boolean previewRecord(int partition, Row row) {
+        public boolean previewRecord(int partition, long offset, Row row) {
             assertThat(rows).isEmpty();
             if (row.amount() != 0) {
                 previews.add(partition + ": " + row.amount());

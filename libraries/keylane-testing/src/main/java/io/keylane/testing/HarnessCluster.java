@@ -135,6 +135,12 @@ final class HarnessCluster {
         crashAndRestore();
     }
 
+    void skipRecord(String source, int partition, long offset) {
+        var response = coordinator.getLeader().skipRecord(null, source, partition, offset);
+        simulation.tryRunUntil(response::isDone, PROGRESS_TIMEOUT);
+        Objects.requireNonNull(response.getNow(null), "The coordinator has not confirmed the skip");
+    }
+
     void advanceClock(long durationMillis) {
         clockMillis = Math.addExact(clockMillis, durationMillis);
     }

@@ -4,21 +4,21 @@ import static io.keylane.testing.GraphJob.keyEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.DataStream;
-import io.keylane.api.connector.PartitionOffset;
-import io.keylane.api.connector.Source;
-import io.keylane.api.connector.SourceOutput;
-import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.Counter;
+import io.keylane.api.function.FlatMapFunction;
+import io.keylane.api.function.FunctionContext;
+import io.keylane.api.function.Histogram;
 import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.Output;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.state.State;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
 import io.keylane.testing.TestJob.Event;
+import io.micrometer.core.instrument.Statistic;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -95,6 +95,63 @@ class SequentialSourceTest {
         assertThat(getOutput()).isEmpty();
     }
 
+    @Test
+    void omitsSkippedRecordFromPreview() {
+        pauseTimeMillis = 1;
+        startJob(events -> countWindows(events, event -> true, false), new long[][] {{1, 11, 21, 22}, {900, 2, 12}});
+        cluster.runUntilIdle();
+        cluster.skipRecord("events", 0, 0);
+        pauseTimeMillis = 22;
+        cluster.crashAndRestore();
+        cluster.runUntilIdle();
+        pauseTimeMillis = -1;
+        cluster.crashAndRestore();
+        cluster.runUntilFinished();
+
+        assertThat(getOutput()).containsExactly(2L, 2L, 2L);
+    }
+
+    @Test
+    void raisesNoWatermarkWithRecordThatIsSkippedAfterItsPreview() {
+        pauseTimeMillis = 900;
+        startJob(events -> countWindows(events, event -> true, false), new long[][] {{1, 11}, {900, 12, 21}});
+        cluster.runUntilIdle();
+        cluster.skipRecord("events", 0, 0);
+        pauseTimeMillis = -1;
+        cluster.crashAndRestore();
+        cluster.runUntilFinished();
+
+        assertThat(getOutput()).containsExactly(1L, 2L, 1L);
+    }
+
+    @Test
+    void countsNoPreviewInMetrics() {
+        class CountingStep implements FlatMapFunction<Event, Event> {
+            private Counter counter = amount -> {};
+            private Histogram histogram = value -> {};
+
+            @Override
+            public void open(FunctionContext context) {
+                counter = context.getCounter("events");
+                histogram = context.getHistogram("times", 10);
+            }
+
+            @Override
+            public void processRecord(Event event, Output<Event> output) {
+                counter.add(1);
+                histogram.recordValue((double) event.timeMillis());
+                output.emit(event);
+            }
+        }
+        startJob(
+                events -> countWindows(events.flatMap(new CountingStep()), event -> true, false),
+                new long[][] {{1}, {2}, {3}});
+        cluster.runUntilFinished();
+
+        assertThat(cluster.sumFunctionMeters("events", Statistic.COUNT)).isEqualTo(3);
+        assertThat(cluster.sumFunctionMeters("times", Statistic.TOTAL)).isEqualTo(6);
+    }
+
     private static DataStream<Long> countWindows(
             DataStream<Event> events, Predicate<Event> filter, boolean hasIdleTimeout) {
         DataStream<Event> filtered = events.filter(filter);
@@ -109,7 +166,8 @@ class SequentialSourceTest {
 
     private void startJob(Function<DataStream<Event>, DataStream<Long>> steps, long[][] timesMillis) {
         cluster.startWorkers(
-                new GraphJob(graph -> steps.apply(graph.readFrom("events", new SequentialSource(timesMillis)))
+                new GraphJob(graph -> steps.apply(
+                                graph.readFrom("events", new SequentialSource(timesMillis, () -> pauseTimeMillis)))
                         .writeTo(connectors.getDestination().createSink(0))),
                 List.of());
     }
@@ -127,77 +185,6 @@ class SequentialSourceTest {
         @Override
         public Callback<Event> processRecord(String key, Event event, StateReader reader) {
             return context -> context.emit(event);
-        }
-    }
-
-    /** Numbers its partitions against their order, as the file source may. */
-    private final class SequentialSource implements Source<Event> {
-        private final TreeMap<Integer, List<Event>> eventsByPartition = new TreeMap<>();
-
-        SequentialSource(long[][] timesMillis) {
-            for (int index = 0; index < timesMillis.length; index++) {
-                eventsByPartition.put(
-                        timesMillis.length - 1 - index,
-                        LongStream.of(timesMillis[index])
-                                .mapToObj(time -> new Event("key", time))
-                                .toList());
-            }
-        }
-
-        @Override
-        public boolean isSequential() {
-            return true;
-        }
-
-        @Override
-        public List<PartitionOffset> discoverPartitions() {
-            return eventsByPartition.keySet().stream()
-                    .map(partition -> new PartitionOffset(partition, "input", 0))
-                    .toList();
-        }
-
-        @Override
-        public SourceReader<Event> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
-            TreeMap<Integer, Integer> offsets = new TreeMap<>(Comparator.reverseOrder());
-            partitions.forEach(start -> offsets.put(start.partition(), (int) start.offset()));
-            return new SourceReader<>() {
-                private boolean hasPreviewed;
-
-                @Override
-                public int pollRecords(SourceOutput<Event> output, int maxRecordCount) {
-                    if (!hasPreviewed) {
-                        hasPreviewed = true;
-                        offsets.forEach((partition, offset) -> previewPartition(partition, offset, output));
-                    }
-                    while (!offsets.isEmpty()) {
-                        int partition = offsets.firstKey();
-                        int offset = offsets.get(partition);
-                        List<Event> events = eventsByPartition.get(partition);
-                        if (offset == events.size()) {
-                            offsets.remove(partition);
-                            output.endPartition(partition);
-                        } else if (events.get(offset).timeMillis() == pauseTimeMillis) {
-                            break;
-                        } else {
-                            offsets.put(partition, offset + 1);
-                            output.emitRecord(partition, offset, events.get(offset));
-                            return 1;
-                        }
-                    }
-                    return 0;
-                }
-
-                @Override
-                public void close() {}
-            };
-        }
-
-        private void previewPartition(int partition, int offset, SourceOutput<Event> output) {
-            if (eventsByPartition.get(partition).stream()
-                    .skip(offset)
-                    .allMatch(event -> output.previewRecord(partition, event))) {
-                output.endPreview(partition);
-            }
         }
     }
 }

@@ -36,7 +36,7 @@ public record AlignmentPlan(List<PartitionBoundary> boundaries, boolean isMerged
         return boundaries.isEmpty() ? partitionCount : boundaries.get(0).getFormerPartitionCount();
     }
 
-    /** A partition that begins beyond the boundary is not read, and does not hold back the watermark. */
+    /** A partition that begins beyond the boundary is only previewed. */
     public boolean readsPartition(int partition) {
         return partition < countReadPartitions(Integer.MAX_VALUE);
     }

@@ -81,8 +81,8 @@ record RenumberedReader<T>(SourceReader<T> reader, int firstPartition) implement
         }
 
         @Override
-        public boolean previewRecord(int partition, T record) {
-            return output.previewRecord(firstPartition + partition, record);
+        public boolean previewRecord(int partition, long offset, T record) {
+            return output.previewRecord(firstPartition + partition, offset, record);
         }
 
         @Override

@@ -54,9 +54,9 @@ public interface SourceOutput<T> {
      * Passes the next record of a partition that the reader emits later, so that the watermark can advance to its event time meanwhile.
      * The record is not processed, and the offset does not move.
      *
-     * @return whether the record has no event time, so that the reader should pass the following one too
+     * @return whether the record has no event time or is skipped, so that the reader should pass the following one too
      */
-    default boolean previewRecord(int partition, T record) {
+    default boolean previewRecord(int partition, long offset, T record) {
         return false;
     }
 

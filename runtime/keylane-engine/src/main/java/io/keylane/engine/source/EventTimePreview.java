@@ -1,6 +1,7 @@
 package io.keylane.engine.source;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphNode;
@@ -23,6 +24,7 @@ final class EventTimePreview {
     private final int sourceIndex;
     private final LongPredicate isFutureDated;
     private long watermark;
+    private boolean isRunning;
 
     EventTimePreview(JobGraph graph, int sourceIndex, LongPredicate isFutureDated) {
         this.sourceIndex = sourceIndex;
@@ -36,11 +38,20 @@ final class EventTimePreview {
         return consumersByOutput.containsKey(new OutputKey(sourceIndex, null));
     }
 
-    /** Returns {@link Long#MIN_VALUE} if {@code record} moves no watermark. It throws what the job's functions throw. */
+    /** Returns {@link Long#MIN_VALUE} if {@code record} moves no watermark. It throws what the job's functions throw, unless that declares the record invalid. */
     long computeWatermark(Object record) {
         watermark = Long.MIN_VALUE;
-        emitRecord(new OutputKey(sourceIndex, null), record);
+        isRunning = true;
+        try {
+            emitRecord(new OutputKey(sourceIndex, null), record);
+        } finally {
+            isRunning = false;
+        }
         return watermark;
+    }
+
+    boolean isRunning() {
+        return isRunning;
     }
 
     private void addConsumer(GraphNode node) {
@@ -54,16 +65,29 @@ final class EventTimePreview {
         }
     }
 
-    @SuppressWarnings("unchecked") // The engine treats all records as objects.
+    /** A step that declares its input invalid has no output. */
     private void emitRecord(OutputKey output, Object record) {
         for (GraphNode node : consumersByOutput.getOrDefault(output, List.of())) {
-            if (node.operation() instanceof Operation.EventTime<?> eventTime) {
-                observeEventTime((Operation.EventTime<Object>) eventTime, record);
-            } else if (node.operation() instanceof Operation.FlatMap<?, ?> flatMap) {
-                ((Operation.FlatMap<Object, Object>) flatMap).function().processRecord(record, createOutput(node));
-            } else {
-                emitRecord(new OutputKey(node.index(), null), record);
+            long formerWatermark = watermark;
+            try {
+                runStep(node, record);
+            } catch (RuntimeException exception) {
+                if (!InvalidRecordException.isDeclaredBy(exception)) {
+                    throw exception;
+                }
+                watermark = formerWatermark;
             }
+        }
+    }
+
+    @SuppressWarnings("unchecked") // The engine treats all records as objects.
+    private void runStep(GraphNode node, Object record) {
+        if (node.operation() instanceof Operation.EventTime<?> eventTime) {
+            observeEventTime((Operation.EventTime<Object>) eventTime, record);
+        } else if (node.operation() instanceof Operation.FlatMap<?, ?> flatMap) {
+            ((Operation.FlatMap<Object, Object>) flatMap).function().processRecord(record, createOutput(node));
+        } else {
+            emitRecord(new OutputKey(node.index(), null), record);
         }
     }
 

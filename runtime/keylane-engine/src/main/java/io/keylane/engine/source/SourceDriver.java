@@ -47,6 +47,12 @@ public final class SourceDriver {
     /** The task's partitions that begin beyond the next boundary of their source. */
     private final List<SourcePosition> unreadPositions = new ArrayList<>();
 
+    private final List<UnreadPartitions> unreadInputs = new ArrayList<>();
+    private final List<EventTimePreview> previews = new ArrayList<>();
+
+    /** Whether any source of the attempt reads the history of a hybrid source. */
+    private boolean readsHistory;
+
     private final WatermarkAlignment watermarkAlignment = new WatermarkAlignment();
 
     private Epoch epoch;
@@ -84,6 +90,8 @@ public final class SourceDriver {
         Operation.EventTime<?> eventTime = graph.findEventTime(source.index());
         Duration idleTimeout = eventTime == null ? null : eventTime.idleTimeout();
         maxLeadMillis = graph.getMaxEventTimeLeadMillis();
+        var preview = new EventTimePreview(graph, source.index(), this::isFutureDated);
+        previews.add(preview);
         SourceInput input = new SourceInput(
                 operation,
                 sourceNames.indexOf(operation.name()) % InputFlows.countSourceFlows(graph),
@@ -94,7 +102,7 @@ public final class SourceDriver {
                                 && node.findSourceIndexes().contains(source.index())),
                 output,
                 rejectionHandler,
-                new EventTimePreview(graph, source.index(), this::isFutureDated),
+                preview,
                 () -> countRecord(RecordOutcome.SKIPPED));
         input.backfillRate = BackfillReader.prepareSource(graph, operation, assignment.catalog());
         AlignmentPlan plan = assignment.getAlignment(operation.name());
@@ -103,25 +111,32 @@ public final class SourceDriver {
         if (maxDrift != null && input.feedsKeyedOperator && (plan.boundaries().isEmpty() || plan.readsHistory())) {
             input.pauseCondition = partition -> watermarkAlignment.pausesPartition(partition, maxDrift);
         }
+        readsHistory |= plan.readsHistory();
+        var unreadInput = new UnreadPartitions(operation, preview, assignment.skippedRecords());
+        unreadInputs.add(unreadInput);
         for (AssignedPartition assigned : assignment.partitions()) {
             SourcePosition position = assigned.position();
             if (position.source().equals(operation.name())) {
                 input.assignedPartitionCount++;
-                if (assigned.task() == taskIndex
-                        && !assignment.getAlignment(operation.name()).readsPartition(position.partition())) {
+                if (assigned.task() == taskIndex && !plan.readsPartition(position.partition())) {
                     unreadPositions.add(position);
+                    if (input.determinesWatermark && !position.hasEnded()) {
+                        unreadInput.addPartition(position, idlePartitions, idleTimeout);
+                    }
                 } else if (assigned.task() == taskIndex) {
                     SourcePartition partition = new SourcePartition(
                             position,
                             RecordLocation.encodePartition(
                                     sourceNames.indexOf(operation.name()), sourceNames.size(), position.partition()),
-                            assignment.skippedRecords());
+                            assignment.skippedRecords(),
+                            () -> input.highestWatermark);
                     partition.activity =
                             idleTimeout == null ? null : input.trackActivity(idlePartitions, partition, idleTimeout);
-                    input.partitions.put(position.partition(), partition);
+                    input.addPartition(partition);
                 }
             }
         }
+        input.readsWholeHistory = plan.readsHistory() && input.partitions.size() == plan.countReadPartitions(0);
         if (!input.partitions.isEmpty()) {
             inputs.add(input);
         }
@@ -132,8 +147,7 @@ public final class SourceDriver {
         for (SourceInput input : inputs) {
             List<PartitionOffset> offsets = input.partitions.values().stream()
                     .filter(state -> !state.start.hasEnded())
-                    .map(state -> new PartitionOffset(
-                            state.start.partition(), state.start.identity(), state.offset, state.start.generation()))
+                    .map(SourcePartition::getNextOffset)
                     .toList();
             SourceReader<Object> reader = input.operation.source().openReader(offsets, wakeUp);
             input.reader =
@@ -141,6 +155,17 @@ public final class SourceDriver {
             offsets.forEach(start -> Objects.requireNonNull(input.partitions.get(start.partition())).generation =
                     () -> reader.getGeneration(start.partition()));
         }
+        unreadInputs.forEach(input -> input.startPreview(loop, wakeUp));
+    }
+
+    /** Returns whether the job's functions are running on a record that is not being processed. */
+    public boolean isPreviewRunning() {
+        for (EventTimePreview preview : previews) {
+            if (preview.isRunning()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Sets the bit of each flow of which the task reads a partition. */
@@ -180,7 +205,7 @@ public final class SourceDriver {
             countRecord(RecordOutcome.FUTURE_DATED);
         } else if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
             state.eventCount++;
-            state.raiseWatermark(eventTimeMillis - maxOutOfOrdernessMillis - 1);
+            getCurrentInput().raiseWatermark(state, eventTimeMillis - maxOutOfOrdernessMillis - 1);
         }
     }
 
@@ -194,6 +219,10 @@ public final class SourceDriver {
     public long getWatermark() {
         long watermark = unreadPositions.isEmpty() ? Exchange.NO_WATERMARK_INPUT : WatermarkEncoding.WITHOUT_EVENT_TIME;
         for (SourceInput input : inputs) {
+            if (input.determinesWatermark && input.readsWholeHistory) {
+                // Also after its end, since a command may yet skip a previewed live record.
+                watermark = WatermarkEncoding.combineWatermarks(watermark, input.highestWatermark);
+            }
             for (SourcePartition state : input.partitions.values()) {
                 if (input.determinesWatermark) {
                     watermark = WatermarkEncoding.combineWatermarks(watermark, state.encodeWatermark());
@@ -212,15 +241,23 @@ public final class SourceDriver {
     /** See {@link IdleLimit}. */
     public void proposeWatermark(long watermark) {
         proposedWatermark = Math.max(proposedWatermark, watermark);
+        if (readsHistory) {
+            // A live partition may hold back the job's watermark until the history ends, so no partition may wait for
+            // that.
+            watermarkAlignment.setJobWatermark(watermark);
+        }
     }
 
-    /** Returns the lowest {@link IdleLimit} of the task's partitions. */
+    /** Returns the lowest {@link IdleLimit} of the task's partitions. Unread ones have one too, so that their previews raise no watermark. */
     public long advanceIdleLimit() {
         long limit = WatermarkEncoding.NO_IDLE_LIMIT;
         for (SourceInput input : inputs) {
             for (SourcePartition state : input.partitions.values()) {
                 limit = Math.min(limit, state.advanceIdleLimit(input.getReader(), proposedWatermark));
             }
+        }
+        for (UnreadPartitions input : unreadInputs) {
+            limit = Math.min(limit, input.advanceLimit(proposedWatermark));
         }
         return limit;
     }
@@ -296,6 +333,7 @@ public final class SourceDriver {
     }
 
     public void closeReaders() {
+        unreadInputs.forEach(UnreadPartitions::close);
         for (SourceInput input : inputs) {
             if (input.reader != null) {
                 input.reader.close();

@@ -29,6 +29,12 @@ final class SourceInput implements SourceOutput<Object> {
     /** Over all tasks. */
     int assignedPartitionCount;
 
+    /** Whether the task reads all of a history, whose live partitions follow in the next attempt. */
+    boolean readsWholeHistory;
+
+    /** The highest watermark that a processed record has caused in {@code partitions}. */
+    long highestWatermark = Long.MIN_VALUE;
+
     /** In records per second; 0 unless the source belongs to a backfill. */
     int backfillRate;
 
@@ -139,15 +145,23 @@ final class SourceInput implements SourceOutput<Object> {
 
     @Override
     public void advanceWatermark(int partition, long watermarkMillis) {
-        selectPartition(partition).raiseWatermark(watermarkMillis);
+        raiseWatermark(selectPartition(partition), watermarkMillis);
+    }
+
+    void raiseWatermark(SourcePartition state, long watermark) {
+        state.raiseWatermark(watermark);
+        highestWatermark = Math.max(highestWatermark, state.watermark);
     }
 
     @Override
-    public boolean previewRecord(int partition, Object record) {
+    public boolean previewRecord(int partition, long offset, Object record) {
         if (!preview.hasEventTime()) {
             return false;
         }
         SourcePartition state = selectPartition(partition);
+        if (state.isSkipped(offset)) {
+            return true;
+        }
         try {
             state.previewWatermark = preview.computeWatermark(record);
         } catch (Throwable failure) {
@@ -172,6 +186,11 @@ final class SourceInput implements SourceOutput<Object> {
         if (count > assignedPartitionCount) {
             partitions.values().forEach(state -> state.isWatermarkHeld = true);
         }
+    }
+
+    void addPartition(SourcePartition state) {
+        partitions.put(state.start.partition(), state);
+        highestWatermark = Math.max(highestWatermark, state.watermark);
     }
 
     IdlePartitions.Activity trackActivity(IdlePartitions idlePartitions, SourcePartition state, Duration idleTimeout) {

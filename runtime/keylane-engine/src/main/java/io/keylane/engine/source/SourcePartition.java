@@ -1,5 +1,6 @@
 package io.keylane.engine.source;
 
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.keyed.RecordLocation;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The offset and the watermark of one partition that a task reads. Thread ownership: the task's loop. */
@@ -19,6 +21,7 @@ final class SourcePartition {
     final int encodedPartition;
 
     private final long[] skippedOffsets;
+    private final LongSupplier previewLimit;
     long offset;
     IntSupplier generation;
     boolean hasEnded;
@@ -43,7 +46,10 @@ final class SourcePartition {
 
     private final IdleLimit idleLimit = new IdleLimit();
 
-    SourcePartition(SourcePosition start, int encodedPartition, List<SkippedRecord> skippedRecords) {
+    /** {@code previewLimit} bounds what a preview permits, because a command may yet skip the previewed record. */
+    SourcePartition(
+            SourcePosition start, int encodedPartition, List<SkippedRecord> skippedRecords, LongSupplier previewLimit) {
+        this.previewLimit = previewLimit;
         this.start = start;
         this.encodedPartition = encodedPartition;
         skippedOffsets = skippedRecords.stream()
@@ -58,6 +64,10 @@ final class SourcePartition {
                         ? Objects.requireNonNullElse(start.finalWatermark(), Long.MIN_VALUE)
                         : start.watermark());
         hasEnded = start.hasEnded();
+    }
+
+    PartitionOffset getNextOffset() {
+        return new PartitionOffset(start.partition(), start.identity(), offset, start.generation());
     }
 
     boolean isSkipped(long recordOffset) {
@@ -100,7 +110,7 @@ final class SourcePartition {
     }
 
     long getPermittedWatermark() {
-        return isWatermarkHeld ? watermark : Math.max(watermark, previewWatermark);
+        return isWatermarkHeld ? watermark : Math.max(watermark, Math.min(previewWatermark, previewLimit.getAsLong()));
     }
 
     /** A record that was future-dated in the preview may have an event time when it is processed. */

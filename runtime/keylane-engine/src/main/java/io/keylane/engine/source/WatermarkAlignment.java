@@ -21,7 +21,7 @@ final class WatermarkAlignment {
     }
 
     void setJobWatermark(long watermark) {
-        jobWatermark = watermark;
+        jobWatermark = Math.max(jobWatermark, watermark);
         if (watermark >= resumingWatermark) {
             resumingWatermark = Long.MAX_VALUE;
             onResume.run();

@@ -21,12 +21,12 @@ public final class FunctionMeters {
 
     private final EventLoop loop;
     private final TaskMeters taskMeters;
-    private final BooleanSupplier isShadowRunning;
+    private final BooleanSupplier isSpeculating;
 
-    FunctionMeters(EventLoop loop, TaskMeters taskMeters, BooleanSupplier isShadowRunning) {
+    FunctionMeters(EventLoop loop, TaskMeters taskMeters, BooleanSupplier isSpeculating) {
         this.loop = loop;
         this.taskMeters = taskMeters;
-        this.isShadowRunning = isShadowRunning;
+        this.isSpeculating = isSpeculating;
     }
 
     Counter getCounter(String operatorName, String name) {
@@ -63,7 +63,7 @@ public final class FunctionMeters {
     /** A warm-up needs no check, because it has a registry of its own. */
     private BooleanSupplier createSpeculationCheck() {
         BooleanSupplier isOnTaskLoop = loop.createOwnershipCheck();
-        return () -> isOnTaskLoop.getAsBoolean() && isShadowRunning.getAsBoolean();
+        return () -> isOnTaskLoop.getAsBoolean() && isSpeculating.getAsBoolean();
     }
 
     private void checkName(String name, Meter.Type type) {

@@ -27,9 +27,9 @@ final class OpenFunctions {
     private final FunctionMeters meters;
     private final ArrayDeque<FunctionLifecycle> functions = new ArrayDeque<>();
 
-    OpenFunctions(TaskContext context, TaskMeters taskMeters, BooleanSupplier isShadowRunning) {
+    OpenFunctions(TaskContext context, TaskMeters taskMeters, BooleanSupplier isSpeculating) {
         this.context = context;
-        meters = new FunctionMeters(context.loop(), taskMeters, isShadowRunning);
+        meters = new FunctionMeters(context.loop(), taskMeters, isSpeculating);
     }
 
     void openFunctions() {

@@ -141,6 +141,10 @@ final class RecordInput {
         polling.grantCredit(flowIndex, byteCount);
     }
 
+    boolean isPreviewRunning() {
+        return sources.isPreviewRunning();
+    }
+
     boolean mayHaveSourceRecords() {
         return polling.mayHaveRecords();
     }

@@ -95,10 +95,10 @@ final class TaskComponents {
         if (!limits.isPrefetchEnabled()) {
             executor.disablePrefetch();
         }
-        functions = new OpenFunctions(context, meters, executor::isShadowRunning);
         budgets = new TaskBudgets(context, epochBytes, flows, state, executor);
         var timerDispatcher = new TimerDispatcher(executor.getTimers(), assignment.keyGroupOwners().length);
         input = new RecordInput(context, this, outboxTarget, timerDispatcher, onProgress);
+        functions = new OpenFunctions(context, meters, () -> executor.isShadowRunning() || input.isPreviewRunning());
         timers = new TaskTimers(context, this, timerDispatcher, onProgress);
     }
 

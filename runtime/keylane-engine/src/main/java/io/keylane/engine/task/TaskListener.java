@@ -13,7 +13,7 @@ public interface TaskListener {
      *
      * @param watermark the minimum of the encoded watermarks of the task's partitions, or {@link
      *     Exchange#NO_WATERMARK_INPUT}
-     * @param idleLimit the highest watermark of the job that the task's partitions with an idle timeout permit
+     * @param idleLimit the highest watermark of the job that the task's unread partitions, and those with an idle timeout, permit
      */
     void emitOutput(
             long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, long idleLimit, boolean closesEpoch);
