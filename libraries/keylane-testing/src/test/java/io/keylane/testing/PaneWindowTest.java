@@ -2,7 +2,10 @@ package io.keylane.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.function.SideOutput;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregateFunction;
 import io.keylane.api.state.MergeableFunction;
@@ -16,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -92,6 +97,107 @@ class PaneWindowTest {
         for (RecordOutcome outcome : List.of(RecordOutcome.LATE, RecordOutcome.DROPPED)) {
             assertThat(actual.getRecordCount(outcome)).isPositive().isEqualTo(expected.getRecordCount(outcome));
         }
+    }
+
+    /** Lists the cards' amounts. A window with a negative and a positive one is invalid. */
+    private record AmountList(boolean rejectsInMerge) implements MergeableFunction<Payment, String, String> {
+        @Override
+        public String createAccumulator() {
+            return "";
+        }
+
+        @Override
+        public String add(Payment payment, String amounts) {
+            return amounts + "%+d".formatted(payment.amount());
+        }
+
+        @Override
+        public String merge(String first, String second) {
+            return rejectsInMerge ? getResult(first + second) : first + second;
+        }
+
+        @Override
+        public String getResult(String amounts) {
+            if (amounts.contains("+") && amounts.contains("-")) {
+                throw new InvalidRecordException("Planned failure");
+            }
+            return amounts;
+        }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("io.keylane.testing.RandomInput#generateSeeds")
+    void discardsOnlyWindowsWhoseMergeFails(long seed) {
+        List<String> expected = runWithInvalidWindows(seed, new AmountList(false));
+
+        List<String> actual = runWithInvalidWindows(seed, new AmountList(true));
+
+        assertThat(actual).isEqualTo(expected).anyMatch(result -> result.startsWith("invalid"));
+    }
+
+    @Test
+    void firesWindowWhoseMergedPanesExceedValueLimit() {
+        var concatenation = new MergeableFunction<Payment, String, Integer>() {
+            @Override
+            public String createAccumulator() {
+                return "";
+            }
+
+            @Override
+            public String add(Payment payment, String text) {
+                return text + "x".repeat((int) payment.amount());
+            }
+
+            @Override
+            public String merge(String first, String second) {
+                return first + second;
+            }
+
+            @Override
+            public Integer getResult(String text) {
+                return text.length() >> 20;
+            }
+        };
+        JobHarness harness = startWithDeadLetters(0, new Windows.Sliding(90, 10, 0), concatenation);
+        harness.addRecords("payments", new Payment(0, "card", 0, 9 << 20), new Payment(1, "card", 80, 8 << 20));
+        harness.endInput();
+
+        assertThat(listResults(harness)).hasSize(17).containsOnlyOnce("card Window[startMillis=0, endMillis=90] 17");
+    }
+
+    private static List<String> runWithInvalidWindows(long seed, AmountList function) {
+        Random random = new Random(seed);
+        JobHarness harness = startWithDeadLetters(seed, chooseWindows(seed, random), function);
+        for (int id = 0; id < 60; id++) {
+            harness.addRecords(
+                    "payments",
+                    new Payment(id, "card-" + random.nextInt(2), id * 100L, random.nextInt(6) == 0 ? -id : id));
+        }
+        harness.endInput();
+        return listResults(harness);
+    }
+
+    private static JobHarness startWithDeadLetters(
+            long seed, Windows windows, MergeableFunction<Payment, String, ?> function) {
+        SideOutput<DeadLetter> tag = new SideOutput<>("letters");
+        GraphJob job = new GraphJob(graph -> {
+            var results = RandomInput.readPayments(graph, "payments", 0)
+                    .withDeadLetters(tag)
+                    .window(windows, Payment::timeMillis)
+                    .aggregate("card", function, Serializers.STRING);
+            results.map(PaneWindowTest::describeResult).writeTo(Placeholders.createSink());
+            results.getSideOutput(tag)
+                    .map(letter -> "invalid " + describeResult((WindowResult<?, ?>) letter.input()))
+                    .writeTo(Placeholders.createSink());
+        });
+        return JobHarness.builder(job).setSeed(seed).start();
+    }
+
+    private static String describeResult(WindowResult<?, ?> result) {
+        Object value = result.value() instanceof List<?> parts
+                ? parts.stream().map(Object::toString).collect(Collectors.joining())
+                : result.value();
+        return result.key() + " " + result.window() + " " + value;
     }
 
     private static JobHarness runWithLateRecords(long seed, IdSum function) {

@@ -5,6 +5,7 @@ import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A pane has a timer for its first window that has yet to fire, and each window with a pane sets that of the next.
- *   <li>{@code mergedPanes} is absent if a pane of a fired window has changed since.
+ *   <li>{@code mergedPanes} is absent if a pane of a fired window has changed since, or if its update has failed.
  *   <li>{@code summaries} has only the records that a version without panes has added.
  * </ul>
  */
@@ -43,7 +45,7 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
     PaneWindowOperator(
             Windows.Sliding windows,
             WindowOptions<T> options,
-            WindowContents<T, S, C> contents,
+            FoldedContents<T, S, C> contents,
             WindowFunction<K, C, O> function) {
         super(windows, options, contents, function);
         panes = MapState.declare("panes", summaries.getKeySerializer(), contents.getSummarySerializer());
@@ -216,23 +218,25 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
         }
 
         private void addEnteringPanes(Window frontTimes, S front, MergedPanes<S> merged, KeyContext<O> context) {
-            S back = merged.back();
-            boolean isChanged = !frontTimes.equals(merged.frontTimes());
-            for (StateFuture<S> future : enteringPanes) {
-                S pane = future.get();
-                isChanged |= pane != null;
-                back = mergeSummaries(back, pane);
-            }
-            if (isChanged) {
-                context.put(mergedPanes, new MergedPanes<>(window.endMillis(), frontTimes, front, back));
-            }
-            fireWindow(mergeSummaries(front, back), context);
+            fireWindow(context, () -> {
+                S back = merged.back();
+                boolean isChanged = !frontTimes.equals(merged.frontTimes());
+                for (StateFuture<S> future : enteringPanes) {
+                    S pane = future.get();
+                    isChanged |= pane != null;
+                    back = mergeSummaries(back, pane);
+                }
+                if (isChanged) {
+                    context.put(mergedPanes, new MergedPanes<>(window.endMillis(), frontTimes, front, back));
+                }
+                return mergeSummaries(front, back);
+            });
         }
 
         /** The front ends just after the start of its last pane, so a window that starts within it has a suffix. */
         private void buildSuffixes(KeyContext<O> context) {
             var future = context.readRange(panes, selectPanes(window));
-            context.continueWith(next -> {
+            context.continueWith(next -> fireWindow(next, () -> {
                 List<Map.Entry<Long, S>> entries = future.get();
                 S suffix = null;
                 for (Map.Entry<Long, S> pane : entries) {
@@ -247,28 +251,70 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
                             entries.get(0).getKey() + 1);
                     next.put(mergedPanes, new MergedPanes<>(window.endMillis(), frontTimes, suffix, null));
                 }
-                fireWindow(suffix, next);
-            });
+                return suffix;
+            }));
         }
 
-        private void fireWindow(@Nullable S paneSummary, KeyContext<O> context) {
-            if (paneSummary != null) {
-                context.setTimer(Math.addExact(timer.timeMillis(), windows.slideMillis()));
-            }
+        /** {@code advancePanes} updates the derived states, and returns the summary of the window's panes. It runs the job's code. */
+        private void fireWindow(KeyContext<O> context, Supplier<@Nullable S> advancePanes) {
+            Serializer<S> serializer = contents.getSummarySerializer();
             S former = formerSummary.get();
-            if (former != null) {
-                setCleanupTimer(window, context);
+            S paneSummary;
+            S summary;
+            byte[] bytes;
+            try {
+                paneSummary = advancePanes.get();
+                summary = mergeSummaries(former, paneSummary);
+                bytes = summary == null || serializer.isImmutable() ? null : serializer.toBytes(summary);
+            } catch (UnattributedException exception) {
+                throw exception;
+            } catch (Exception exception) {
+                fireFromPanes(context);
+                return;
             }
-            S summary = mergeSummaries(former, paneSummary);
+            setNextTimers(paneSummary != null, former != null, context);
             if (summary != null) {
-                recordTimerTime(timer, context);
-                Serializer<S> serializer = contents.getSummarySerializer();
-                byte[] bytes = serializer.isImmutable() ? null : serializer.toBytes(summary);
                 fireOnTimer(
                         key,
                         new OpenWindow<>(window, summary),
                         () -> bytes == null ? summary : serializer.fromBytes(bytes),
                         context);
+            }
+        }
+
+        /** Uses no derived state, and merges within the output step, so that a failure discards only this window's result. */
+        private void fireFromPanes(KeyContext<O> context) {
+            context.remove(mergedPanes);
+            var future = context.readRange(panes, selectPanes(window));
+            Supplier<List<S>> parts = () -> Stream.concat(
+                            Stream.ofNullable(formerSummary.get()),
+                            future.get().stream()
+                                    .sorted(Map.Entry.comparingByKey())
+                                    .map(Map.Entry::getValue))
+                    .toList();
+            context.continueWith(next -> {
+                setNextTimers(!future.get().isEmpty(), formerSummary.get() != null, next);
+                next.runOutputStep(
+                        () -> parts.get().stream()
+                                .reduce(contents::mergeSummaries)
+                                .ifPresent(summary -> emitWindow(
+                                        key,
+                                        window,
+                                        contents.requestContents(summary, next).get(),
+                                        next)),
+                        () -> new WindowResult<>(key, window, parts.get()));
+            });
+        }
+
+        private void setNextTimers(boolean hasPanes, boolean hasFormerSummary, KeyContext<O> context) {
+            if (hasPanes) {
+                context.setTimer(Math.addExact(timer.timeMillis(), windows.slideMillis()));
+            }
+            if (hasFormerSummary) {
+                setCleanupTimer(window, context);
+            }
+            if (hasPanes || hasFormerSummary) {
+                recordTimerTime(timer, context);
             }
         }
     }

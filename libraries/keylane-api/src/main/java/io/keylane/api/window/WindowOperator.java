@@ -176,8 +176,12 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     final void fireOnTimer(K key, OpenWindow<S> open, Supplier<S> storedSummary, KeyContext<O> context) {
         Supplier<C> result = contents.requestContents(open.summary(), context);
         context.continueWith(next -> next.runOutputStep(
-                () -> function.processWindow(ObjectCopier.copyIfMutable(key), open.window(), result.get(), next),
+                () -> emitWindow(key, open.window(), result.get(), next),
                 () -> new WindowResult<>(key, open.window(), contents.readStoredContents(storedSummary, result))));
+    }
+
+    final void emitWindow(K key, Window window, C result, KeyContext<O> context) {
+        function.processWindow(ObjectCopier.copyIfMutable(key), window, result, context);
     }
 
     /** Calls the window function in a continuation, with the contents that the windows have now. */
@@ -186,11 +190,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         windows.forEach(open -> results.add(contents.requestContents(open.summary(), context)));
         context.continueWith(next -> {
             for (int index = 0; index < windows.size(); index++) {
-                function.processWindow(
-                        ObjectCopier.copyIfMutable(key),
-                        windows.get(index).window(),
-                        results.get(index).get(),
-                        next);
+                emitWindow(key, windows.get(index).window(), results.get(index).get(), next);
             }
         });
     }
