@@ -16,13 +16,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
-/** Emits the offsets below {@code endOffset} from one partition that never ends, at 20,000 per second. */
-record OffsetSource(long endOffset) implements Source<Long> {
+/** Emits the offsets below {@code endOffset} from one partition that never ends, {@code recordsPerTick} every 10 ms. */
+record OffsetSource(long endOffset, int recordsPerTick) implements Source<Long> {
     /** If this environment variable names a file, the source has fingerprints, which block until that file is deleted. */
     static final String FINGERPRINT_FILE_VARIABLE = "FINGERPRINT_FILE";
 
-    private static final int RECORDS_PER_TICK = 200;
     private static final long TICK_MILLIS = 10;
+
+    OffsetSource(long endOffset) {
+        this(endOffset, 200);
+    }
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
@@ -41,14 +44,16 @@ record OffsetSource(long endOffset) implements Source<Long> {
     @Override
     public SourceReader<Long> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
         ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
-        AtomicLong availableOffset = new AtomicLong(partitions.get(0).offset());
+        // The list omits a partition that has ended, as after a backfill.
+        long startOffset = partitions.isEmpty() ? endOffset : partitions.get(0).offset();
+        AtomicLong availableOffset = new AtomicLong(startOffset);
         Runnable tick = () -> {
-            availableOffset.updateAndGet(offset -> Math.min(endOffset, offset + RECORDS_PER_TICK));
+            availableOffset.updateAndGet(offset -> Math.min(endOffset, offset + recordsPerTick));
             wakeUp.run();
         };
         var unused = clock.scheduleAtFixedRate(tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
         return new SourceReader<>() {
-            private long nextOffset = partitions.get(0).offset();
+            private long nextOffset = startOffset;
 
             @Override
             public int pollRecords(SourceOutput<Long> output, int maxRecordCount) {

@@ -5,20 +5,12 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.keylane.admin.Polling;
 import io.keylane.cli.demo.Checker;
-import io.keylane.json.JsonFormat;
-import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
 import io.keylane.node.PrivateFiles;
-import io.keylane.node.security.ClusterAuthority;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -38,29 +30,17 @@ import org.junit.jupiter.params.provider.ValueSource;
  * uninterrupted run of that release. {@code fixtures/README.md} describes the data.
  */
 @ParameterizedClass(name = "release={0}")
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
-class ReleasedDataIT extends AccountClusterFixture {
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+class ReleasedDataIT extends ReleasedDataFixture {
     private static final long COMMITTED_OFFSET = 1200;
     private static final long END_OFFSET = 1600;
-    private static final Duration OUTPUT_TIMEOUT = Duration.ofMinutes(1);
-    private static final JsonFormat<String> LINE_FORMAT = JsonFormat.forClass(String.class);
 
     @Parameter
     String release;
 
-    private Path fixtureDirectory;
-
     @BeforeEach
-    void extractArchive() throws IOException {
-        fixtureDirectory = directory.resolveSibling("fixtures");
-        Path archive =
-                Path.of(System.getProperty("keylane.root"), "tests/keylane-end-to-end/fixtures", release + ".zip");
-        try (FileSystem zip = FileSystems.newFileSystem(archive);
-                Stream<Path> entries = Files.walk(zip.getPath("/"))) {
-            for (Path entry : entries.toList()) {
-                Files.copy(entry, Path.of(fixtureDirectory + entry.toString()));
-            }
-        }
+    void extractRelease() throws IOException {
+        extractArchive(release);
     }
 
     @Test
@@ -131,20 +111,6 @@ class ReleasedDataIT extends AccountClusterFixture {
         checkOutputAndState(this::readFileOutput, expectedOutput);
     }
 
-    private void selectCluster(String name) {
-        directory = fixtureDirectory.resolve(name).resolve("cluster");
-        cluster = new LocalCluster(Installation.getCurrent(), directory);
-    }
-
-    /** The archive has the cluster's id, but no credentials. */
-    private void selectStoredCluster(String name) throws IOException {
-        selectCluster(name);
-        ClusterAuthority.createCluster(directory.resolve("security"));
-        Files.write(
-                directory.resolve("security/cluster.id"), Files.readAllBytes(directory.resolveSibling("cluster.id")));
-        assertThat(cluster.readManifest().nodes()).hasSize(8);
-    }
-
     private void startJob(List<?> options, Object... jobArguments) {
         tryStartJob(options, jobArguments).requireSuccess();
     }
@@ -212,29 +178,5 @@ class ReleasedDataIT extends AccountClusterFixture {
 
     private static String removeSessionTimerTime(String line) {
         return line.replaceFirst("(\"sessions\".*\"timer\":)\\d+(,\"tag\":\")(@\\d+)?", "$1$2");
-    }
-
-    private List<String> readFileOutput() {
-        return readLines(directory.resolveSibling("output"), "*.jsonl");
-    }
-
-    private List<String> readExpectedOutput() {
-        return readLines(fixtureDirectory, "expected-output.jsonl");
-    }
-
-    private List<String> readOutputBeforeSavepoint() {
-        return readLines(fixtureDirectory, "output-before-savepoint.jsonl");
-    }
-
-    private static List<String> readLines(Path parent, String glob) {
-        List<String> lines = new ArrayList<>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(parent, glob)) {
-            for (Path file : files) {
-                Files.readAllLines(file).forEach(line -> lines.add(LINE_FORMAT.fromJson(line)));
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-        return lines;
     }
 }

@@ -1,0 +1,102 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.admin.Polling;
+import io.keylane.s3server.LocalS3Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Like {@link ReleasedDataIT}, for {@link FeatureFixtureJob} and the kinds of data that release 0.4.0 has added. */
+class ReleasedFeatureDataIT extends ReleasedDataFixture {
+    private static final long END_OFFSET = 1600;
+
+    /** The sum of the offsets of the live source, its replay up to the upgrade, and the history, whose lines start at 1. */
+    private static final long BACKFILLED_COUNT = FeatureFixtureJob.BACKFILL_END_OFFSET + 400 + 201;
+
+    @BeforeEach
+    void extractRelease() throws IOException {
+        extractArchive("0.4.0-features");
+    }
+
+    @Test
+    void resumesKilledClusterWithExchangeLogAndRunningBackfill() throws IOException {
+        selectStoredCluster("files");
+
+        continueJob(List.of(), readExpectedOutput());
+    }
+
+    @Test
+    void importsExport() throws IOException {
+        loadIntoNewCluster(List.of("--import", fixtureDirectory.resolve("files/export.jsonl")));
+    }
+
+    @Test
+    void restoresEncryptedDirectory() throws IOException {
+        loadIntoNewCluster(List.of(getKeyOption(), "--restore", fixtureDirectory.resolve("files/savepoint")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"plain/savepoint", "encrypted/increment"})
+    void restoresFromObjectStorage(String prefix) throws Exception {
+        var server = new LocalS3Server(directory.resolveSibling("server"), Keylane.findFreePorts());
+        try {
+            Files.delete(server.getPath(""));
+            Files.move(fixtureDirectory.resolve("s3").resolve(LocalS3Server.BUCKET), server.getPath(""));
+            environment.putAll(server.getEnvironment());
+
+            loadIntoNewCluster(List.of(
+                    prefix.startsWith("encrypted") ? getKeyOption() : List.of(),
+                    "--restore",
+                    "s3://%s/%s".formatted(LocalS3Server.BUCKET, prefix)));
+        } finally {
+            server.stopServer();
+        }
+    }
+
+    private List<?> getKeyOption() {
+        return List.of("--encryption-key", fixtureDirectory.resolve("files/savepoint.key"));
+    }
+
+    private void loadIntoNewCluster(List<?> options) throws IOException {
+        Path workingDirectory = Files.createDirectory(fixtureDirectory.resolve("new"));
+        Files.copy(fixtureDirectory.resolve("files/history.jsonl"), workingDirectory.resolve("history.jsonl"));
+        selectCluster("new");
+        List<String> expectedOutput = new ArrayList<>(readExpectedOutput());
+        expectedOutput.removeAll(readOutputBeforeSavepoint());
+
+        continueJob(options, expectedOutput);
+    }
+
+    private void continueJob(List<?> options, List<String> expectedOutput) {
+        startJob(options, FeatureFixtureJob.BACKFILL_END_OFFSET);
+        Keylane.waitUntil(
+                "the backfill has finished",
+                () -> Keylane.getCommittedCount(List.of("--dir", directory)) == BACKFILLED_COUNT);
+        runCommand("cluster stop").requireSuccess();
+        startJob(List.of(), END_OFFSET);
+
+        // After a timeout, the assertion shows what is missing.
+        Polling.waitUntil(OUTPUT_TIMEOUT, () -> readFileOutput().size() >= expectedOutput.size());
+        runCommand("cluster stop").requireSuccess();
+        assertThat(readFileOutput()).containsExactlyInAnyOrderElementsOf(expectedOutput);
+    }
+
+    private void startJob(List<?> options, long endOffset) {
+        runInStartDirectory(
+                        "cluster start",
+                        List.of("--job", FeatureFixtureJob.NAME, "--class-path", getTestClasses()),
+                        List.of("--base-port", Keylane.findFreePorts(), "--workers", 1),
+                        options,
+                        "--",
+                        List.of(endOffset, 200, 5000))
+                .requireSuccess();
+    }
+}
