@@ -85,7 +85,9 @@ final class StoredEitherSerializer<A, B> implements Serializer<Either<A, B>> {
                 new Either.Second<>(second.unindexedDecoder().apply(reader));
             case FIRST -> new Either.First<>(first.serializer().read(reader));
             case SECOND -> new Either.Second<>(second.serializer().read(reader));
-            default -> throw new MalformedBytesException("Found header=%d, expected 0 to %d".formatted(header, SECOND));
+            default ->
+                throw MalformedBytesException.createForFormat(
+                        "Found header=%d, expected 0 to %d".formatted(header, SECOND));
         };
     }
 

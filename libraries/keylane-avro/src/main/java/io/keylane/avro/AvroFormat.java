@@ -93,7 +93,9 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         } catch (RuntimeException exception) {
-            if (InvalidRecordException.isDeclaredBy(exception) || hasCustomConversion()) {
+            if (exception instanceof MalformedBytesException malformed && malformed.isFromFormat()) {
+                throw createConversionError(exception);
+            } else if (InvalidRecordException.isDeclaredBy(exception) || hasCustomConversion()) {
                 throw exception;
             }
             throw new InvalidRecordException(describeError(exception), exception);
@@ -124,13 +126,14 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
                 return record;
             }
         } catch (IOException | RuntimeException exception) {
-            if (hasCustomConversion() && !InvalidRecordException.isDeclaredBy(exception)) {
+            if (hasCustomConversion() && !InvalidRecordException.isDeclaredByCallback(exception)) {
                 checkEncoding(DecoderFactory.get().binaryDecoder(reader.getArray(), offset, length, null));
-                throw new CodecException("A conversion of schema=%s failed".formatted(schema.getFullName()), exception);
+                throw createConversionError(exception);
             }
             throw createReadError(exception);
         }
-        throw new MalformedBytesException("bytes follow the end of a %s record".formatted(schema.getFullName()));
+        throw MalformedBytesException.createForFormat(
+                "bytes follow the end of a %s record".formatted(schema.getFullName()));
     }
 
     /** The job's own conversion of a logical type may call a service, for example to decrypt a field. */
@@ -219,8 +222,12 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
         }
     }
 
+    private CodecException createConversionError(Exception cause) {
+        return new CodecException("A conversion of schema=%s failed".formatted(schema.getFullName()), cause);
+    }
+
     private MalformedBytesException createReadError(Exception cause) {
-        return new MalformedBytesException(describeError(cause), cause);
+        return MalformedBytesException.createForFormat(describeError(cause), cause);
     }
 
     private String describeError(Exception cause) {

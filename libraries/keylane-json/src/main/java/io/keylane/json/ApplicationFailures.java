@@ -21,7 +21,7 @@ final class ApplicationFailures {
      * @param inputParser the parser of the value's bytes, or null during a write
      */
     static @Nullable Exception findFailure(Exception exception, @Nullable JsonParser inputParser) {
-        if (InvalidRecordException.isDeclaredBy(exception)) {
+        if (InvalidRecordException.isDeclaredByCallback(exception)) {
             return null;
         }
         boolean isFromFormat = exception instanceof JsonProcessingException && !mayPassThroughApplication(exception);
@@ -38,13 +38,22 @@ final class ApplicationFailures {
     }
 
     private static boolean mayPassThroughApplication(Exception exception) {
-        return exception.getStackTrace().length == 0 || hasApplicationFrame(exception);
+        return !hasFormatCall(exception) || hasApplicationFrame(exception);
+    }
+
+    /** It is missing if the JVM has omitted or truncated the trace, or if another thread has created {@code exception}. */
+    private static boolean hasFormatCall(Exception exception) {
+        return Arrays.stream(exception.getStackTrace()).anyMatch(ApplicationFailures::isFormatCall);
+    }
+
+    private static boolean isFormatCall(StackTraceElement frame) {
+        return frame.getClassName().equals(JsonFormat.class.getName());
     }
 
     /** Returns whether the job's code was running, inside the call of the format, when {@code exception} was created. */
     private static boolean hasApplicationFrame(Exception exception) {
         return !Arrays.stream(exception.getStackTrace())
-                .takeWhile(frame -> !frame.getClassName().equals(JsonFormat.class.getName()))
+                .takeWhile(frame -> !isFormatCall(frame))
                 .allMatch(ApplicationFailures::isFormatFrame);
     }
 

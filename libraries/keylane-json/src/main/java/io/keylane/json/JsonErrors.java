@@ -46,7 +46,7 @@ final class JsonErrors {
                 exception instanceof IOException ioError ? describeError(ioError) : describeUnknownError(exception);
         Exception applicationFailure = ApplicationFailures.findFailure(exception, inputParser);
         return applicationFailure == null
-                ? new MalformedBytesException(message)
+                ? MalformedBytesException.createForFormat(message)
                 : new CodecException(message, applicationFailure);
     }
 
@@ -64,7 +64,7 @@ final class JsonErrors {
 
     static <T> T requireValue(@Nullable T value) {
         if (value == null) {
-            throw new MalformedBytesException("the JSON value is null");
+            throw MalformedBytesException.createForFormat("the JSON value is null");
         }
         return value;
     }

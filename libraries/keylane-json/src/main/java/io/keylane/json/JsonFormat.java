@@ -219,7 +219,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
                 throw error;
             }
         } catch (IOException malformedJson) {
-            throw new MalformedBytesException(JsonErrors.describeError(malformedJson));
+            throw MalformedBytesException.createForFormat(JsonErrors.describeError(malformedJson));
         }
     }
 

@@ -82,7 +82,7 @@ public final class LineBlock<T> {
         if (failure != null) {
             throw failure;
         } else if (value == null) {
-            throw new MalformedBytesException(String.valueOf(errorsByIndex.get(index)));
+            throw MalformedBytesException.createForFormat(String.valueOf(errorsByIndex.get(index)));
         }
         return value;
     }

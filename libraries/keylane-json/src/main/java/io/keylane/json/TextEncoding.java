@@ -78,10 +78,10 @@ final class TextEncoding {
         try {
             charset = Charset.forName(detectEncoding(bytes, offset, length).getJavaName());
         } catch (IOException exception) {
-            throw new MalformedBytesException(JsonErrors.describeError(exception));
+            throw MalformedBytesException.createForFormat(JsonErrors.describeError(exception));
         }
         if (!isValid(charset, bytes, offset, length)) {
-            throw new MalformedBytesException("invalid JSON: Invalid %s bytes".formatted(charset));
+            throw MalformedBytesException.createForFormat("invalid JSON: Invalid %s bytes".formatted(charset));
         }
     }
 }

@@ -14,10 +14,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import io.keylane.api.function.InvalidRecordException;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.IOException;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +30,8 @@ class ServiceResponseTest {
     private static final JsonFormat<Payment> FORMAT = JsonFormat.forClass(Payment.class, MAPPER);
 
     record Schema(int id) {}
+
+    record ServiceError(ServiceError cause) {}
 
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = TypedSchema.class)
     @JsonTypeName("schema")
@@ -109,6 +114,10 @@ class ServiceResponseTest {
                 case "reader" -> mapper.readerFor(Schema.class).readValue(response);
                 case "traverse" -> mapper.readValue(response.traverse(), Schema.class);
                 case "context" -> context.readTreeAsValue(response, Schema.class);
+                case "format" -> JsonFormat.forClass(Schema.class).fromBytes("<html>".getBytes(UTF_8));
+                case "nested" ->
+                    new ObjectMapper().readValue("{\"cause\":".repeat(400) + "1" + "}".repeat(400), ServiceError.class);
+                case "declared" -> throw new MalformedBytesException("The service refused the value");
                 case "defaultImpl" -> mapper.readValue("{\"error\":503}", TypedSchema.class);
                 default -> mapper.readValue("{\"id\":5000000000,\"type\":\"schema\"}", TypedSchema.class);
             };
@@ -136,7 +145,7 @@ class ServiceResponseTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"treeToValue", "reader", "traverse", "context", "defaultImpl", "buffered"})
+    @ValueSource(strings = {"treeToValue", "reader", "traverse", "context", "defaultImpl", "buffered", "nested"})
     void keepsRecordIfResponseCannotBeBound(String binding) {
         for (String field : new String[] {"sharedMapper", "separateMapper"}) {
             byte[] json = "{\"%s\":\"%s\"}".formatted(field, binding).getBytes(UTF_8);
@@ -146,6 +155,16 @@ class ServiceResponseTest {
                     .isInstanceOf(CodecException.class)
                     .hasCauseInstanceOf(JsonProcessingException.class);
         }
+    }
+
+    @Test
+    void keepsRecordIfNestedFormatRefusesResponse() {
+        var policy = new DeadLetterPolicy(new SideOutput<>("letters"), exception -> false);
+
+        assertThatThrownBy(() -> FORMAT.fromBytes("{\"sharedMapper\":\"format\"}".getBytes(UTF_8)))
+                .matches(exception -> !policy.acceptsException((Exception) exception));
+        assertThatThrownBy(() -> FORMAT.fromBytes("{\"sharedMapper\":\"declared\"}".getBytes(UTF_8)))
+                .matches(exception -> policy.acceptsException((Exception) exception));
     }
 
     @ParameterizedTest

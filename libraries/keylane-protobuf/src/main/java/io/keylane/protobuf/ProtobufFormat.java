@@ -115,7 +115,7 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
     }
 
     private MalformedBytesException createReadError(InvalidProtocolBufferException cause) {
-        return new MalformedBytesException(
+        return MalformedBytesException.createForFormat(
                 "not a valid %s message: %s".formatted(descriptor.getFullName(), cause.getMessage()), cause);
     }
 

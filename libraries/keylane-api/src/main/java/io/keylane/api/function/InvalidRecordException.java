@@ -18,4 +18,14 @@ public class InvalidRecordException extends IllegalArgumentException {
     public static boolean isDeclaredBy(Throwable exception) {
         return exception instanceof InvalidRecordException || exception instanceof MalformedBytesException;
     }
+
+    /**
+     * Like {@link #isDeclaredBy}, for job code that a format has called. That format has already parsed the record's bytes, so the error
+     * of a nested one may describe others, such as a service's response.
+     */
+    public static boolean isDeclaredByCallback(Throwable exception) {
+        return exception instanceof MalformedBytesException malformed
+                ? !malformed.isFromFormat()
+                : isDeclaredBy(exception);
+    }
 }

@@ -68,7 +68,8 @@ public final class ByteReader {
                 return value;
             }
         }
-        throw new MalformedBytesException("Variable-width number is longer than 10 bytes at position=" + position);
+        throw MalformedBytesException.createForFormat(
+                "Variable-width number is longer than 10 bytes at position=" + position);
     }
 
     /** Reads an unsigned variable-width number that must fit a non-negative int. */
@@ -85,7 +86,8 @@ public final class ByteReader {
     private int readLargeVarInt() {
         long value = readVarLong();
         if (value >>> 31 != 0) {
-            throw new MalformedBytesException("Expected a non-negative 32-bit number before position=" + position);
+            throw MalformedBytesException.createForFormat(
+                    "Expected a non-negative 32-bit number before position=" + position);
         }
         return (int) value;
     }
@@ -134,7 +136,7 @@ public final class ByteReader {
         if (text.indexOf('\uFFFD') >= 0) {
             byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
             if (!Arrays.equals(encoded, 0, encoded.length, array, start, start + length)) {
-                throw new MalformedBytesException("the bytes are not valid UTF-8");
+                throw MalformedBytesException.createForFormat("the bytes are not valid UTF-8");
             }
         }
         return text;
@@ -151,7 +153,7 @@ public final class ByteReader {
     }
 
     private MalformedBytesException createRangeException(int length) {
-        return new MalformedBytesException(
+        return MalformedBytesException.createForFormat(
                 "Cannot read length=%d bytes: remainingBytes=%d".formatted(length, getRemainingBytes()));
     }
 

@@ -107,7 +107,7 @@ final class RecordSerializer<T> implements Serializer<T> {
         } catch (MalformedBytesException | Error exception) {
             throw exception;
         } catch (InvalidRecordException exception) {
-            throw new MalformedBytesException(
+            throw MalformedBytesException.createForFormat(
                     "A constructor rejected the decoded components of record=" + recordClass.getName(), exception);
         } catch (Throwable throwable) {
             throw new CodecException(
@@ -121,7 +121,7 @@ final class RecordSerializer<T> implements Serializer<T> {
     private ByteReader convertComponents(int storedHeader, ByteReader reader) {
         Conversion conversion = conversionsByHeader.get(storedHeader);
         if (conversion == null) {
-            throw new MalformedBytesException(
+            throw MalformedBytesException.createForFormat(
                     "Found header=%d for %s, expected %d".formatted(storedHeader, recordClass.getSimpleName(), header));
         }
         ByteWriter converted = new ByteWriter();

@@ -29,8 +29,9 @@ final class ValueEncoding {
 
     static void checkEnd(ByteReader reader, String format) {
         if (reader.getRemainingBytes() != 0) {
-            throw new MalformedBytesException("Found remainingBytes=%d after a value of format=%s, expected 0"
-                    .formatted(reader.getRemainingBytes(), format));
+            throw MalformedBytesException.createForFormat(
+                    "Found remainingBytes=%d after a value of format=%s, expected 0"
+                            .formatted(reader.getRemainingBytes(), format));
         }
     }
 
@@ -109,7 +110,7 @@ final class ValueEncoding {
 
     static void checkHeader(int expectedHeader, String path, int header) {
         if (header != expectedHeader) {
-            throw new MalformedBytesException(
+            throw MalformedBytesException.createForFormat(
                     "Found header=%d for %s, expected %d".formatted(header, path, expectedHeader));
         }
     }
@@ -129,7 +130,7 @@ final class ValueEncoding {
 
     @SuppressWarnings("DoNotCallSuggester") // It is the null branch of a method handle.
     static Object rejectNullHeader(String path) {
-        throw new MalformedBytesException("Decoded null for " + path + ", whose type is not @Nullable");
+        throw MalformedBytesException.createForFormat("Decoded null for " + path + ", whose type is not @Nullable");
     }
 
     static void writeString(String value, ByteWriter writer) {
@@ -326,7 +327,7 @@ final class ValueEncoding {
 
     private static int checkLength(int length, ByteReader reader) {
         if (length > reader.getRemainingBytes()) {
-            throw new MalformedBytesException(
+            throw MalformedBytesException.createForFormat(
                     "Decoded length=%d exceeds remainingBytes=%d".formatted(length, reader.getRemainingBytes()));
         }
         return length;
@@ -334,7 +335,8 @@ final class ValueEncoding {
 
     private static long checkRange(long value, long minimum, long maximum) {
         if (value < minimum || value > maximum) {
-            throw new MalformedBytesException("A decoded number is outside of [%d, %d]".formatted(minimum, maximum));
+            throw MalformedBytesException.createForFormat(
+                    "A decoded number is outside of [%d, %d]".formatted(minimum, maximum));
         }
         return value;
     }

@@ -49,7 +49,7 @@ public final class VersionedSerializer<T> implements Serializer<T> {
     public T read(ByteReader reader) {
         int index = readIndex(reader);
         if (index >= decoders.size()) {
-            throw new MalformedBytesException(
+            throw MalformedBytesException.createForFormat(
                     "Found format index=%d, expected less than %d".formatted(index, decoders.size()));
         }
         return decoders.get(index).apply(reader);

@@ -114,7 +114,7 @@ final class JsonLexer {
         try {
             return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, position - start));
         } catch (CharacterCodingException exception) {
-            throw new MalformedBytesException("The value is malformed UTF-8");
+            throw MalformedBytesException.createForFormat("The value is malformed UTF-8");
         }
     }
 
@@ -184,6 +184,6 @@ final class JsonLexer {
     }
 
     static MalformedBytesException createSyntaxError() {
-        return new MalformedBytesException("The value is malformed JSON");
+        return MalformedBytesException.createForFormat("The value is malformed JSON");
     }
 }

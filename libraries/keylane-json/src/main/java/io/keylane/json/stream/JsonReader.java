@@ -48,7 +48,7 @@ public final class JsonReader {
         lexer.resetInput(bytes, offset, length);
         depth = 0;
         if (lexer.peekByte() != '{') {
-            throw new MalformedBytesException(
+            throw MalformedBytesException.createForFormat(
                     (Words.readWord(lexer.bytes, 0) & 0xffffff) == BYTE_ORDER_MARK
                             ? "The value starts with a byte order mark, which JSON does not allow"
                             : "The value is not a JSON object");
@@ -218,7 +218,7 @@ public final class JsonReader {
         if (--depth == 0 && lexer.position != lexer.length) {
             lexer.peekByte();
             if (lexer.position != lexer.length) {
-                throw new MalformedBytesException("The value has content after the JSON object");
+                throw MalformedBytesException.createForFormat("The value has content after the JSON object");
             }
         }
     }
@@ -301,6 +301,6 @@ public final class JsonReader {
     }
 
     private static MalformedBytesException createLimitError(String cause) {
-        return new MalformedBytesException("The value exceeds a JSON limit: " + cause);
+        return MalformedBytesException.createForFormat("The value exceeds a JSON limit: " + cause);
     }
 }
