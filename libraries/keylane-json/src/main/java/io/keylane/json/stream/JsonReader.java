@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonReader {
     public static final int MAX_DEPTH = 1000;
-    public static final int MAX_NUMBER_BYTES = 1000;
+    public static final int MAX_NUMBER_DIGITS = 1000;
+
+    /** In UTF-8, after escapes are resolved. */
+    public static final int MAX_NAME_BYTES = 50_000;
 
     private static final JsonNames NO_NAMES = JsonNames.forNames();
     private static final int BYTE_ORDER_MARK = 0xbfbbef;
@@ -79,7 +82,11 @@ public final class JsonReader {
     /** Returns the index of the field's name in {@code names}, or {@link JsonNames#UNKNOWN}. Its value must be read next. */
     public int readFieldName(JsonNames names) {
         lexer.skipByte('"');
+        int start = lexer.position;
         int index = matchString(names);
+        if (lexer.position - 1 - start > MAX_NAME_BYTES) {
+            checkNameLength(start);
+        }
         lexer.skipByte(':');
         return index;
     }
@@ -287,13 +294,27 @@ public final class JsonReader {
     private long finishLong(int start, long defaultValue) {
         boolean isInteger = !lexer.hasFractionOrExponent();
         lexer.skipFractionAndExponent();
-        if (lexer.position - start > MAX_NUMBER_BYTES) {
-            throw createLimitError("a number is longer than " + MAX_NUMBER_BYTES + " bytes");
+        if (lexer.position - start > MAX_NUMBER_DIGITS && countDigits(start) > MAX_NUMBER_DIGITS) {
+            throw createLimitError("a number has over " + MAX_NUMBER_DIGITS + " digits");
         } else if (!isInteger) {
             return defaultValue;
         }
         BigInteger value = new BigInteger(getNumberText(start));
         return value.bitLength() < Long.SIZE ? value.longValue() : defaultValue;
+    }
+
+    private long countDigits(int start) {
+        return getNumberText(start).chars().filter(Character::isDigit).count();
+    }
+
+    /** Reads the name at {@code start} again, since escapes make it shorter than its JSON text. */
+    private void checkNameLength(int start) {
+        StringBuilder name = new StringBuilder();
+        lexer.position = start;
+        lexer.scanString(name);
+        if (name.toString().getBytes(UTF_8).length > MAX_NAME_BYTES) {
+            throw createLimitError("a field name is longer than " + MAX_NAME_BYTES + " bytes");
+        }
     }
 
     private String getNumberText(int start) {

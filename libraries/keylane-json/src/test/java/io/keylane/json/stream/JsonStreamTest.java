@@ -96,12 +96,33 @@ class JsonStreamTest {
 
     @Test
     void refusesInputBeyondLimits() {
-        for (String value : List.of("[".repeat(JsonReader.MAX_DEPTH), "1".repeat(JsonReader.MAX_NUMBER_BYTES + 1))) {
-            reader.beginDocument(("{\"x\":" + value).getBytes(UTF_8));
-            reader.hasNextField();
-            reader.readFieldName(MATCHER);
-            assertThatThrownBy(reader::skipValue).hasMessageContaining("JSON limit");
+        for (String value : List.of(
+                "[".repeat(JsonReader.MAX_DEPTH),
+                "1".repeat(1001),
+                "-1." + "1".repeat(999) + "e+1",
+                "{\"" + "n".repeat(50_001) + "\":1}",
+                "{\"" + "é".repeat(25_001) + "\":1}")) {
+            assertThatThrownBy(() -> skipFieldValue(value)).hasMessageContaining("JSON limit");
         }
+    }
+
+    @Test
+    void acceptsInputAtLimits() {
+        for (String value : List.of(
+                "-" + "1".repeat(1000),
+                "-1." + "1".repeat(998) + "e+1",
+                "{\"" + "é".repeat(25_000) + "\":1}",
+                "{\"" + "\\u0041".repeat(50_000) + "\":1}")) {
+            skipFieldValue(value);
+            assertThat(reader.hasNextField()).isFalse();
+        }
+    }
+
+    private void skipFieldValue(String value) {
+        reader.beginDocument(("{\"x\":" + value + "}").getBytes(UTF_8));
+        reader.hasNextField();
+        reader.readFieldName(MATCHER);
+        reader.skipValue();
     }
 
     private String generateDocument() {
