@@ -24,9 +24,12 @@ import org.slf4j.LoggerFactory;
 /** Authenticates and answers requests. Nothing of a request is logged. Thread-safe. */
 final class GatewayRoutes {
     /** Answers a request whose head has been accepted. It does its own work on {@code executor}. */
-    interface Route {
+    interface Handler {
         CompletableFuture<GatewayResponse> handleBody(byte[] body, Executor executor);
     }
+
+    /** The handler of a request without a valid token gets an empty body. */
+    record Route(boolean isAuthenticated, Handler handler) {}
 
     private static final String LOOKUP_PATH = "/v1/lookup";
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayRoutes.class);
@@ -56,27 +59,27 @@ final class GatewayRoutes {
 
     /** Throws {@link RequestException} for a request whose body need not be read. */
     Route selectRoute(String method, String path, String authorization) {
-        String expectedMethod = getMethod(path);
         byte[] token = authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
                 ? authorization.substring(BEARER_PREFIX.length()).strip().getBytes(UTF_8)
                 : new byte[0];
         Route route =
                 switch (path) {
-                    case "/health" -> (body, executor) -> CompletableFuture.completedFuture(HEALTHY);
+                    case "/health" -> new Route(false, (body, executor) -> CompletableFuture.completedFuture(HEALTHY));
                     case "/ready" ->
-                        (body, executor) -> {
+                        new Route(false, (body, executor) -> {
                             client.getLatestView();
                             return CompletableFuture.completedFuture(HEALTHY);
-                        };
+                        });
                     case "/metrics" -> {
                         if (monitorToken == null || !MessageDigest.isEqual(monitorToken.getBytes(UTF_8), token)) {
                             authenticateReader(token);
                         }
-                        yield (body, executor) -> CompletableFuture.completedFuture(meters.scrapeMeters());
+                        yield new Route(
+                                true, (body, executor) -> CompletableFuture.completedFuture(meters.scrapeMeters()));
                     }
                     case LOOKUP_PATH -> {
                         Permissions permissions = authenticateReader(token);
-                        yield (body, executor) -> lookUpKeys(body, permissions, executor);
+                        yield new Route(true, (body, executor) -> lookUpKeys(body, permissions, executor));
                     }
                     default -> {
                         authenticateReader(token);
@@ -84,15 +87,16 @@ final class GatewayRoutes {
                                 Code.NOT_FOUND, "The paths are /v1/lookup, /metrics, /ready and /health");
                     }
                 };
-        if (!method.equals(expectedMethod)) {
+        if (!listMethods(path).contains(method)) {
             throw new RequestException(
-                    Code.METHOD_NOT_ALLOWED, "%s requires the method %s".formatted(path, expectedMethod));
+                    Code.METHOD_NOT_ALLOWED,
+                    "%s requires the method %s".formatted(path, String.join(" or ", listMethods(path))));
         }
         return route;
     }
 
-    static String getMethod(String path) {
-        return path.equals(LOOKUP_PATH) ? "POST" : "GET";
+    static List<String> listMethods(String path) {
+        return path.equals(LOOKUP_PATH) ? List.of("POST") : List.of("GET", "HEAD");
     }
 
     /** Counts {@code failure} and returns its response. */

@@ -3,19 +3,17 @@ package io.keylane.gateway;
 import io.keylane.node.StartupException;
 import io.keylane.node.loop.SocketLoop;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts the HTTP connections of a gateway. */
 final class GatewayServer implements AutoCloseable {
-    private static final int MAX_CONNECTION_COUNT = 10_000;
-
     private final EventLoopGroup group;
-    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final ConnectionLimiter limiter = new ConnectionLimiter();
     private final int port;
 
     GatewayServer(InetSocketAddress address, @Nullable SslContext tls, int threadCount, GatewayRoutes routes) {
@@ -37,16 +35,11 @@ final class GatewayServer implements AutoCloseable {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing.
     private void initializeChannel(Channel channel, @Nullable SslContext tls, GatewayRoutes routes) {
-        channel.closeFuture().addListener(closing -> connectionCount.decrementAndGet());
-        if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
-            channel.close();
-            return;
-        }
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        HttpConnection.addHandlers(channel, routes);
+        HttpConnection.addHandlers(channel, routes, limiter);
     }
 }

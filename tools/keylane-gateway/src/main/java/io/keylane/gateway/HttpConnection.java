@@ -2,20 +2,25 @@ package io.keylane.gateway;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.gateway.RequestException.Code;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -29,7 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One HTTP/1.1 connection. It authenticates a request before it keeps any of the body, and answers pipelined requests one at a
+ * One HTTP/1.1 connection. It keeps a body only for a request with a valid token, and answers pipelined requests one at a
  * time, so a client that does not read its responses holds only one.
  *
  * <p>Thread ownership: the channel's event loop.
@@ -40,38 +45,53 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private static final int IDLE_TIMEOUT_SECONDS = 120;
 
-    private record QueuedRequest(HttpRequest head, GatewayRoutes.Route route, byte[] body) {}
+    private record QueuedRequest(HttpRequest head, GatewayRoutes.Handler handler, byte[] body) {}
 
     private final GatewayRoutes routes;
+    private final ConnectionLimiter limiter;
 
     /** The first one is being answered. */
     private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
 
     private @Nullable HttpRequest head;
 
-    /** Null while the body of a refused request is discarded. */
-    private GatewayRoutes.@Nullable Route route;
+    /** Null while a body is discarded. */
+    private GatewayRoutes.@Nullable Handler handler;
 
     private ByteWriter body = new ByteWriter(0);
 
-    private HttpConnection(GatewayRoutes routes) {
+    /** The bytes of bodies that the current read has delivered. */
+    private int contentBytes;
+
+    private boolean isAuthenticated;
+    private boolean hasInputEnded;
+
+    private HttpConnection(GatewayRoutes routes, ConnectionLimiter limiter) {
         this.routes = routes;
+        this.limiter = limiter;
     }
 
-    static void addHandlers(Channel channel, GatewayRoutes routes) {
+    static void addHandlers(Channel channel, GatewayRoutes routes, ConnectionLimiter limiter) {
+        var connection = new HttpConnection(routes, limiter);
         // Only a response counts as activity, so a slowly sent request also times out.
+        // HttpServerCodec would close a connection with over 128 pipelined requests.
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
-                        new HttpServerCodec(),
+                        connection.new HeadCounter(),
+                        new HttpRequestDecoder(),
+                        new HttpResponseEncoder(),
                         new HttpServerExpectContinueHandler(),
-                        new HttpConnection(routes));
+                        connection);
+        limiter.addConnection(channel);
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
         if (message instanceof HttpRequest request) {
             head = request;
+        } else if (message instanceof HttpContent content) {
+            contentBytes += content.content().readableBytes();
         }
         HttpRequest request = Objects.requireNonNull(head);
         try {
@@ -79,17 +99,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 HttpUtil.setKeepAlive(request, false);
                 throw new RequestException(Code.INVALID_REQUEST, "Malformed or oversized HTTP request");
             } else if (message instanceof HttpRequest) {
-                route = routes.selectRoute(
-                        request.method().name(),
-                        getPath(request),
-                        request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
-                checkBodySize(HttpUtil.getContentLength(request, 0L));
+                acceptHead(context, request);
             }
-            if (route != null && message instanceof HttpContent content) {
+            if (handler != null && message instanceof HttpContent content) {
                 checkBodySize((long) body.getSize() + content.content().readableBytes());
                 body.writeBytes(ByteBufUtil.getBytes(content.content()));
                 if (message instanceof LastHttpContent) {
-                    queueRequest(context, new QueuedRequest(request, route, body.toByteArray()));
+                    queueRequest(context, new QueuedRequest(request, handler, body.toByteArray()));
                 }
             }
         } catch (RequestException refusal) {
@@ -102,7 +118,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent) {
+        hasInputEnded |= event instanceof ChannelInputShutdownEvent;
+        if (event instanceof IdleStateEvent || (hasInputEnded && requests.isEmpty())) {
             context.close();
         }
     }
@@ -110,6 +127,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         context.close();
+    }
+
+    private void acceptHead(ChannelHandlerContext context, HttpRequest request) {
+        GatewayRoutes.Route route = routes.selectRoute(
+                request.method().name(), getPath(request), request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
+        if (!route.isAuthenticated()) {
+            queueRequest(context, new QueuedRequest(request, route.handler(), new byte[0]));
+            return;
+        } else if (!isAuthenticated) {
+            isAuthenticated = true;
+            limiter.markAuthenticated(context.channel());
+        }
+        checkBodySize(HttpUtil.getContentLength(request, 0L));
+        handler = route.handler();
     }
 
     private static String getPath(HttpRequest request) {
@@ -124,7 +155,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void queueRequest(ChannelHandlerContext context, QueuedRequest request) {
-        route = null;
+        handler = null;
         body = new ByteWriter(0);
         requests.add(request);
         if (requests.size() == 1) {
@@ -136,7 +167,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void answerRequest(ChannelHandlerContext context, QueuedRequest request) {
         CompletableFuture.completedFuture(request.body)
-                .thenCompose(bytes -> request.route.handleBody(bytes, context.executor()))
+                .thenCompose(bytes -> request.handler.handleBody(bytes, context.executor()))
                 .exceptionally(routes::reportFailure)
                 .thenAccept(response -> context.writeAndFlush(createMessage(request.head, response))
                         .addListener(write -> {
@@ -150,7 +181,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void finishRequest(ChannelHandlerContext context) {
         requests.remove();
-        if (requests.isEmpty()) {
+        if (requests.isEmpty() && hasInputEnded) {
+            context.close();
+        } else if (requests.isEmpty()) {
             context.channel().config().setAutoRead(true);
         } else {
             context.executor().execute(() -> answerRequest(context, requests.element()));
@@ -159,8 +192,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private static FullHttpResponse createMessage(HttpRequest request, GatewayResponse response) {
         HttpResponseStatus status = HttpResponseStatus.valueOf(response.statusCode());
-        FullHttpResponse message =
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(response.body()));
+        ByteBuf content = request.method().equals(HttpMethod.HEAD)
+                ? Unpooled.EMPTY_BUFFER
+                : Unpooled.wrappedBuffer(response.body());
+        FullHttpResponse message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
         message.headers()
                 .set(
                         HttpHeaderNames.CONNECTION,
@@ -171,8 +206,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
             message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         } else if (status.equals(HttpResponseStatus.METHOD_NOT_ALLOWED)) {
-            message.headers().set(HttpHeaderNames.ALLOW, GatewayRoutes.getMethod(getPath(request)));
+            message.headers()
+                    .set(HttpHeaderNames.ALLOW, String.join(", ", GatewayRoutes.listMethods(getPath(request))));
         }
         return message;
+    }
+
+    /** Precedes the decoder, and reports what that may hold for a client without a token. */
+    private final class HeadCounter extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            int byteCount = ((ByteBuf) message).readableBytes();
+            contentBytes = 0;
+            context.fireChannelRead(message);
+            if (!isAuthenticated) {
+                limiter.addHeadBytes(context.channel(), byteCount - contentBytes);
+            }
+        }
     }
 }

@@ -40,6 +40,7 @@ import io.keylane.stateclient.lookup.LookupClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,6 +98,8 @@ class GatewayHttpTest {
 
     private final SimulatedCluster simulation = new SimulatedCluster(1);
     private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final ConnectionLimiter limiter = new ConnectionLimiter();
+    private GatewayRoutes routes;
     private LookupClient client;
     private KeyStatus storageStatus = KeyStatus.OK;
     private byte[] storedValue = Serializers.forRecord(Profile.class).toBytes(new Profile(7));
@@ -115,7 +119,8 @@ class GatewayHttpTest {
                 simulation.startNode("gateway"), List.of(), "fraud", Duration.ofSeconds(1), Duration.ofSeconds(1));
         var tokens =
                 new ReaderTokens(directory, ReaderTokens.parseGrants("scoring:card/profile, scoring:terminal"), true);
-        HttpConnection.addHandlers(channel, new GatewayRoutes(client, createGraph(Profile.class), tokens, null));
+        routes = new GatewayRoutes(client, createGraph(Profile.class), tokens, null);
+        HttpConnection.addHandlers(channel, routes, limiter);
         token = ClusterCredentials.readToken(tokens.getFirstTokenFile());
         announceCatalog(1, new StateCatalog(StateSchema.describeGraph(createGraph(Profile.class))));
     }
@@ -220,6 +225,73 @@ class GatewayHttpTest {
                         + formatRequest("GET /other", "") + "no request\r\n\r\n"))
                 .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 405", "HTTP/1.1 404", "HTTP/1.1 400");
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void answersProbeWithoutWaitingForItsBody() {
+        String head = "GET /health HTTP/1.1\r\nContent-Length: 1000\r\n\r\n";
+
+        assertThat(sendText(head + " ".repeat(999))).startsWith("HTTP/1.1 200");
+        assertThat(sendText(" " + formatRequest("POST /v1/lookup", VALID_BODY)))
+                .containsOnlyOnce("HTTP/1.1")
+                .contains("'count':7");
+    }
+
+    @Test
+    void limitsUnfinishedHeadsOfClientsWithoutToken() {
+        String head = "GET /health HTTP/1.1\r\n" + "a:b\r\n".repeat(1500);
+        postBody(VALID_BODY);
+        sendText(head);
+
+        List<EmbeddedChannel> others =
+                Stream.generate(() -> openConnection(head)).limit(1000).toList();
+
+        assertThat(others.stream().filter(EmbeddedChannel::isOpen))
+                .hasSize(ConnectionLimiter.MAX_UNAUTHENTICATED_BYTES / head.length());
+        assertThat(sendText("\r\n")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void admitsReaderWhileClientsWithoutTokenHoldAllConnections() {
+        postBody(VALID_BODY);
+        List<EmbeddedChannel> others = Stream.generate(() -> openConnection(""))
+                .limit(ConnectionLimiter.MAX_CONNECTION_COUNT)
+                .toList();
+
+        EmbeddedChannel reader = openConnection(formatRequest("GET /metrics", ""));
+
+        assertThat(reader.<ByteBuf>readOutbound().toString(UTF_8)).startsWith("HTTP/1.1 200");
+        assertThat(others.stream().filter(EmbeddedChannel::isOpen)).hasSize(ConnectionLimiter.MAX_CONNECTION_COUNT - 2);
+        assertThat(postBody(VALID_BODY)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void answersEachRequestOfLongPipeline() {
+        String responses = sendText(formatRequest("POST /v1/lookup", VALID_BODY).repeat(200));
+        for (int index = 0; index < 200; index++) {
+            responses += sendText("");
+        }
+
+        assertThat(responses.split("HTTP/1.1 200", -1)).hasSize(201);
+    }
+
+    @Test
+    void answersRequestBeforeHalfCloseAndThenCloses() {
+        channel.writeInbound(Unpooled.copiedBuffer(
+                formatRequest("POST /v1/lookup", VALID_BODY).replace('\'', '"'), UTF_8));
+        channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+
+        assertThat(readResponses()).contains("'count':7");
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void answersHeadRequestWithoutBody() {
+        assertThat(sendText(formatRequest("HEAD /health", "")))
+                .startsWith("HTTP/1.1 200")
+                .contains("content-length: 15")
+                .endsWith("\r\n\r\n");
+        assertThat(sendText(formatRequest("POST /health", ""))).contains("HTTP/1.1 405", "allow: GET, HEAD");
     }
 
     @Test
@@ -350,6 +422,13 @@ class GatewayHttpTest {
                 List.of(new EntryPage(entry.toByteArray(), true)));
     }
 
+    private EmbeddedChannel openConnection(String text) {
+        var connection = new EmbeddedChannel();
+        HttpConnection.addHandlers(connection, routes, limiter);
+        connection.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
+        return connection;
+    }
+
     private String postBody(String body) {
         return sendText(formatRequest("POST /v1/lookup", body));
     }
@@ -362,6 +441,10 @@ class GatewayHttpTest {
     /** Single quotes stand for double quotes, in both directions. */
     private String sendText(String text) {
         channel.writeInbound(Unpooled.copiedBuffer(text.replace('\'', '"'), UTF_8));
+        return readResponses();
+    }
+
+    private String readResponses() {
         simulation.runFor(Duration.ofSeconds(2));
         channel.runPendingTasks();
         StringBuilder response = new StringBuilder();
