@@ -7,6 +7,7 @@ import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.ListState;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
+import io.keylane.protocol.format.TaggedExpiry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -163,11 +164,12 @@ public record StateSchema(
         return ttlChanges == null ? TtlHistory.UNCHANGED : ttlChanges;
     }
 
-    /** Returns whether the stored cells can have {@code newTtlMillis}: the present TTL, or a finite one of at least the first. */
+    /** Returns whether the stored cells can have {@code newTtlMillis}: the present TTL, or a finite one of at least the first, up to a limit of changes. */
     boolean acceptsTtl(long newTtlMillis) {
         return !hasFullHistory()
                 || newTtlMillis == ttlMillis
                 || (newTtlMillis != State.NO_EXPIRY
+                        && resolveTtlHistory().changes().size() < TaggedExpiry.MAX_CHANGE_COUNT
                         && newTtlMillis >= ttlMillis - resolveTtlHistory().getAddedMillis());
     }
 

@@ -1,12 +1,15 @@
 package io.keylane.protocol;
 
 import io.keylane.api.state.State;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.TaggedExpiry;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * The changes of one state's time to live. Its cells keep the expiry times of the first TTL, and are compared with a watermark that
- * trails by the added time, so no cell is rewritten.
+ * trails by the added time, so no cell is rewritten. A new cell that the first TTL would have hidden at the last change has a
+ * {@link TaggedExpiry} of the current TTL instead, to which only later changes apply.
  */
 public record TtlHistory(List<Change> changes) {
     public static final TtlHistory UNCHANGED = new TtlHistory(List.of());
@@ -30,22 +33,53 @@ public record TtlHistory(List<Change> changes) {
 
     /** Returns by how much the current TTL exceeds the first one. It is not negative. */
     public long getAddedMillis() {
-        long addedMillis = 0;
-        for (int index = 0; index < changes.size(); index++) {
-            addedMillis += changes.get(index).addedMillis();
-        }
-        return addedMillis;
+        return sumAddedMillis(0);
     }
 
-    /** Converts an expiry time of the current TTL to that of a cell. */
+    /** Converts an expiry time of the current TTL to the field of a cell. */
     public long toCellExpiry(long expiry) {
-        return expiry == State.NO_EXPIRY ? expiry : subtractSaturating(expiry, getAddedMillis());
+        if (changes.isEmpty() || expiry == State.NO_EXPIRY) {
+            return TaggedExpiry.encodeUntaggedField(expiry);
+        }
+        long firstExpiry = subtractSaturating(expiry, getAddedMillis());
+        boolean seemsExpired =
+                firstExpiry <= toCellWatermark(changes.get(changes.size() - 1).watermark());
+        return seemsExpired && TaggedExpiry.canEncode(expiry)
+                ? TaggedExpiry.encodeField(expiry, changes.size())
+                : TaggedExpiry.encodeUntaggedField(firstExpiry);
     }
 
-    /** Returns the watermark with which the expiry times of cells are compared. */
+    /** Converts the field of a cell to the expiry time of the current TTL. */
+    public long fromCellExpiry(long field) {
+        return field == State.NO_EXPIRY
+                ? field
+                : subtractSaturating(TaggedExpiry.getTime(field), -sumAddedMillis(TaggedExpiry.getChangeCount(field)));
+    }
+
+    /** Returns whether the cell of {@code cursor} has a value that is not expired at the operator's {@code watermark}. */
+    public boolean isLive(EntryCursor cursor, long watermark) {
+        return cursor.isPresent() && isUnexpired(cursor.getExpiry(), watermark);
+    }
+
+    public boolean isUnexpired(long field, long watermark) {
+        return EntryCursor.isUnexpired(field, convertWatermark(watermark, TaggedExpiry.getChangeCount(field)));
+    }
+
+    /** Returns the watermark with which untagged cells are compared. A tagged cell that is expired at it is expired too. */
     public long toCellWatermark(long watermark) {
+        return convertWatermark(watermark, 0);
+    }
+
+    /** Returns the highest expiry time, by the current TTL, of an entry that may have expired by {@code watermark}. */
+    public long computeMaxExpiredTime(long watermark) {
+        long cellWatermark = toCellWatermark(watermark);
+        return cellWatermark == State.NO_EXPIRY ? cellWatermark : subtractSaturating(cellWatermark, -getAddedMillis());
+    }
+
+    /** Returns the watermark for expiry times of the TTL that preceded the change at {@code firstIndex}. */
+    private long convertWatermark(long watermark, int firstIndex) {
         long cellWatermark = watermark;
-        for (int index = changes.size() - 1; index >= 0; index--) {
+        for (int index = changes.size() - 1; index >= firstIndex; index--) {
             Change change = changes.get(index);
             cellWatermark = Math.max(
                     Math.min(cellWatermark, Math.min(watermark, change.watermark())),
@@ -54,9 +88,12 @@ public record TtlHistory(List<Change> changes) {
         return cellWatermark;
     }
 
-    /** Converts the expiry time of a cell, or a result of {@link #toCellWatermark}, to the current TTL. */
-    public long fromCellTime(long cellTime) {
-        return cellTime == State.NO_EXPIRY ? cellTime : subtractSaturating(cellTime, -getAddedMillis());
+    private long sumAddedMillis(int firstIndex) {
+        long addedMillis = 0;
+        for (int index = firstIndex; index < changes.size(); index++) {
+            addedMillis += changes.get(index).addedMillis();
+        }
+        return addedMillis;
     }
 
     private static long subtractSaturating(long timeMillis, long durationMillis) {

@@ -14,6 +14,7 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
+import io.keylane.protocol.format.EntryCursor;
 import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
@@ -103,6 +104,25 @@ class StateCatalogTest {
         assertThat(extended.findConflict(catalog.schemas())).isNull();
         assertThat(extended.withSchemas(catalog.schemas(), operator -> 5500).computeCellWatermark(5500))
                 .isEqualTo(5500);
+    }
+
+    @Test
+    void exportsAndReclaimsLateCellOfLongerTtl() {
+        StateCatalog extended = catalog.withSchemas(declareState("card", "profile", FULL, 1000), operator -> 5000);
+        TtlHistory ttl = extended.schemas().get(1).resolveTtlHistory();
+
+        for (long expiry : new long[] {-7, 5001, 5900, 5901, 1L << 60, State.NO_EXPIRY}) {
+            assertThat(ttl.fromCellExpiry(ttl.toCellExpiry(expiry))).isEqualTo(expiry);
+        }
+        long field = ttl.toCellExpiry(5400);
+        assertThat(LongStream.of(5399, 5400).mapToObj(watermark -> ttl.isUnexpired(field, watermark)))
+                .containsExactly(true, false);
+        assertThat(LongStream.of(6299, 6300)
+                        .mapToObj(
+                                watermark -> EntryCursor.isUnexpired(field, extended.computeCellWatermark(watermark))))
+                .containsExactly(true, false);
+        assertThat(ttl.isUnexpired(ttl.toCellExpiry((6L << 60) + 1000), 1L << 60))
+                .isTrue();
     }
 
     @Test

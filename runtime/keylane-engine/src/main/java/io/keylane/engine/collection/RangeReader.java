@@ -1,5 +1,6 @@
 package io.keylane.engine.collection;
 
+import io.keylane.protocol.format.TaggedExpiry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +114,8 @@ public final class RangeReader {
         for (Map.Entry<byte[], Cell> entry : (isDescending ? entries.descendingMap() : entries).entrySet()) {
             if (!entry.getValue().isLive(watermark)) {
                 expiredKeys.add(entry.getKey());
-                maxExpiry = Math.max(maxExpiry, entry.getValue().expiry());
+                maxExpiry = Math.max(
+                        maxExpiry, TaggedExpiry.getTime(entry.getValue().expiry()));
                 continue;
             }
             neededCount = visitor.visitEntry(entry.getKey(), entry.getValue());

@@ -99,10 +99,9 @@ public final class KeyedOperator {
                 .formatted(operation.name(), state.getName()));
     }
 
-    /** Returns the watermark with which the results of {@link State#computeExpiry} are compared. */
+    /** Returns what {@code KeyContext.getExpiryWatermark} does. */
     long computeExpiryWatermark(State<?> state, long watermark) {
-        TtlHistory ttl = getBoundState(state).ttl();
-        return ttl.fromCellTime(ttl.toCellWatermark(watermark));
+        return getBoundState(state).ttl().computeMaxExpiredTime(watermark);
     }
 
     private static <V> BoundState<V> bindState(StateCatalog catalog, String operatorName, State<V> state) {

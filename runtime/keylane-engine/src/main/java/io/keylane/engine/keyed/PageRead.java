@@ -182,7 +182,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     private int addStoredEntry(byte[] key, Cell cell) {
         boolean isRemoved =
                 !removedRanges.isEmpty() && WriteSet.isRemoved(removedRanges, StorageKeys.concatenate(prefix, key));
-        if (!isRemoved && !ownWrites.containsKey(key)) {
+        if (!isRemoved && !ownWrites.containsKey(key) && ttl.isUnexpired(cell.expiry(), invocation.expiryWatermark)) {
             entries.add(Map.entry(key, cell));
             int byteCount = CollectionView.getByteCount(key, cell);
             entryBytes += byteCount;
@@ -202,7 +202,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         EntryCursor cursor = new EntryCursor();
         for (Map.Entry<byte[], byte[]> write : cells.entrySet()) {
             cursor.readCell(new ByteReader(write.getValue()));
-            boolean isLive = cursor.isLive(ttl.toCellWatermark(invocation.expiryWatermark));
+            boolean isLive = ttl.isLive(cursor, invocation.expiryWatermark);
             ownWrites.put(
                     Arrays.copyOfRange(write.getKey(), prefix.length, write.getKey().length),
                     isLive ? Cell.copyCell(write.getValue(), cursor) : null);

@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.StateFuture;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.TaggedExpiry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -51,8 +52,8 @@ final class PendingAggregate<I, A, R> {
     private @Nullable A discardIfExpired(@Nullable A accumulator) {
         return accumulator != null
                         && EntryCursor.isUnexpired(
-                                state.computeExpiry(accumulator),
-                                invocation.key.operator.computeExpiryWatermark(state, invocation.expiryWatermark))
+                                TaggedExpiry.encodeUntaggedField(state.computeExpiry(accumulator)),
+                                invocation.expiryWatermark)
                 ? accumulator
                 : null;
     }

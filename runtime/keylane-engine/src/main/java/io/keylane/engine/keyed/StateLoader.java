@@ -265,7 +265,7 @@ final class StateLoader {
                     fetch.getCellArray(readIndex), fetch.getCellOffset(readIndex), fetch.getCellLength(readIndex));
         }
         cell.readCell(cellReader);
-        return cell.isLive(read.ttl.toCellWatermark(read.invocation.expiryWatermark))
+        return read.ttl.isLive(cell, read.invocation.expiryWatermark)
                 ? Codecs.readStoredValue(
                         serializer,
                         cellReader.reset(cellReader.getArray(), cell.getValueOffset(), cell.getValueLength()))

@@ -14,7 +14,8 @@ import io.keylane.api.state.State;
  * cell:  0 (deleted or absent) | 1 + 2 * value length, value | 2 + 2 * value length, expiry time (signed), value
  * </pre>
  *
- * All numbers are variable-width. A list of entries is their concatenation; of two equal keys, the later one holds.
+ * All numbers are variable-width. An expiry time may be a {@link TaggedExpiry}.
+ * A list of entries is their concatenation; of two equal keys, the later one holds.
  */
 public final class Entries {
 

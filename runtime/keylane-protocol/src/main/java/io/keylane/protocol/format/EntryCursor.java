@@ -40,9 +40,10 @@ public final class EntryCursor {
     }
 
     public static boolean isUnexpired(long expiry, long watermark) {
-        return expiry > watermark || expiry == State.NO_EXPIRY;
+        return TaggedExpiry.getTime(expiry) > watermark || expiry == State.NO_EXPIRY;
     }
 
+    /** The result may be a {@link TaggedExpiry}. */
     public long getExpiry() {
         return expiry;
     }

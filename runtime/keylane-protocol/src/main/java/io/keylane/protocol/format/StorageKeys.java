@@ -17,8 +17,8 @@ import java.util.Arrays;
  * Ids and lengths are variable-width numbers. A timer's value is empty. Event-time timers sort first, by time.
  */
 public final class StorageKeys {
-    /** Covers these keys, the cells of {@link Entries} and the hash of {@link KeyGroups}. A job's catalog stores it. */
-    public static final int LAYOUT_VERSION = 1;
+    /** Covers these keys, the cells of {@link Entries} and the hash of {@link KeyGroups}. A job's catalog stores it. Version 1 lacks {@link TaggedExpiry}. */
+    public static final int LAYOUT_VERSION = 2;
 
     private static final int TIMER_PREFIX = 0;
 

@@ -32,14 +32,13 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
         for (int count = 0; count <= index; count++) {
             cursor.readCell(cells);
         }
-        return cursor.isLive(getCellWatermark(selection.valueStateIds()[index]))
+        return isLive(cursor, selection.valueStateIds()[index])
                 ? Arrays.copyOfRange(result.cells(), cursor.getValueOffset(), cells.getPosition())
                 : null;
     }
 
     /** Returns the page of the state at {@code index} of the selection's collections. */
     public ElementPage getPage(int index) {
-        long watermark = getCellWatermark(selection.collectionStateIds()[index]);
         EntryPage page = result.pages().get(index);
         List<Element> elements = new ArrayList<>();
         EntryCursor cursor = new EntryCursor();
@@ -49,7 +48,7 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
             ByteReader key = new ByteReader(page.entries(), cursor.getKeyOffset(), cursor.getKeyLength());
             StorageKeys.skipStatePrefix(key);
             mapKey = key.readBytes(key.getRemainingBytes());
-            if (cursor.isLive(watermark)) {
+            if (isLive(cursor, selection.collectionStateIds()[index])) {
                 elements.add(new Element(
                         mapKey, Arrays.copyOfRange(page.entries(), cursor.getValueOffset(), entries.getPosition())));
             }
@@ -59,16 +58,16 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
 
     /** Returns what {@code KeyContext.getExpiryWatermark} does. */
     public long getExpiryWatermark(int stateId) {
-        return view.getLayout()
-                .catalog()
-                .schemas()
-                .get(stateId)
-                .resolveTtlHistory()
-                .fromCellTime(getCellWatermark(stateId));
+        StateSchema schema = getSchema(stateId);
+        return schema.resolveTtlHistory().computeMaxExpiredTime(view.getExpiryWatermark(schema.operator(), shard));
     }
 
-    private long getCellWatermark(int stateId) {
-        StateSchema schema = view.getLayout().catalog().schemas().get(stateId);
-        return schema.resolveTtlHistory().toCellWatermark(view.getExpiryWatermark(schema.operator(), shard));
+    private boolean isLive(EntryCursor cursor, int stateId) {
+        StateSchema schema = getSchema(stateId);
+        return schema.resolveTtlHistory().isLive(cursor, view.getExpiryWatermark(schema.operator(), shard));
+    }
+
+    private StateSchema getSchema(int stateId) {
+        return view.getLayout().catalog().schemas().get(stateId);
     }
 }

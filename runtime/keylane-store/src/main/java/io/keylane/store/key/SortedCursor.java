@@ -2,6 +2,7 @@ package io.keylane.store.key;
 
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.TaggedExpiry;
 
 /**
  * Iterates over entries with distinct keys in ascending order. It starts before its first entry. The current key and
@@ -31,7 +32,7 @@ public abstract class SortedCursor {
 
     /** Returns the expiry time of the current cell, or {@code State.NO_EXPIRY}. */
     public final long getExpiry() {
-        return Entries.readExpiry(cellArray, cellOffset);
+        return TaggedExpiry.getTime(Entries.readExpiry(cellArray, cellOffset));
     }
 
     public final int compareKeyTo(byte[] key, int offset, int length) {

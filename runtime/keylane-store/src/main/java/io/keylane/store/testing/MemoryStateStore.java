@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.TaggedExpiry;
 import io.keylane.protocol.message.RunMessage.DigestScope;
 import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunPage;
@@ -93,7 +94,7 @@ public final class MemoryStateStore implements StateStore {
             for (var iterator = cells.values().iterator(); iterator.hasNext(); ) {
                 cursor.readCell(new ByteReader(iterator.next()));
                 if (cursor.isLive(position.watermark())) {
-                    minExpiry = Math.min(minExpiry, cursor.getExpiry());
+                    minExpiry = Math.min(minExpiry, TaggedExpiry.getTime(cursor.getExpiry()));
                 } else {
                     iterator.remove();
                 }
@@ -198,7 +199,7 @@ public final class MemoryStateStore implements StateStore {
             byte[] key = Arrays.copyOfRange(entries, cursor.getKeyOffset(), cursor.getCellOffset());
             if (cursor.isPresent()) {
                 target.cells.put(key, Arrays.copyOfRange(entries, cursor.getCellOffset(), reader.getPosition()));
-                target.minExpiry = Math.min(target.minExpiry, cursor.getExpiry());
+                target.minExpiry = Math.min(target.minExpiry, TaggedExpiry.getTime(cursor.getExpiry()));
             } else {
                 target.cells.remove(key);
             }

@@ -16,6 +16,8 @@ import java.util.List;
  * positions contain epochs, and those of a restored job start again at 1.
  */
 public final class PortableEntries {
+    private final List<StateSchema> schemas;
+
     /** By state id. */
     private final long[] expiryWatermarks;
 
@@ -24,10 +26,9 @@ public final class PortableEntries {
     private long listLength;
 
     public PortableEntries(PinnedCheckpoint checkpoint, int shard) {
-        List<StateSchema> schemas = checkpoint.catalog().schemas();
+        schemas = checkpoint.catalog().schemas();
         expiryWatermarks = schemas.stream()
-                .mapToLong(schema -> schema.resolveTtlHistory()
-                        .toCellWatermark(checkpoint.getExpiryWatermark(schema.operator(), shard)))
+                .mapToLong(schema -> checkpoint.getExpiryWatermark(schema.operator(), shard))
                 .toArray();
         for (int stateId = 0; stateId < schemas.size(); stateId++) {
             listStateIds.set(stateId, schemas.get(stateId).kind() == StateSchema.Kind.LIST);
@@ -42,7 +43,9 @@ public final class PortableEntries {
             int start = reader.getPosition();
             entry.readEntry(reader);
             int stateId = StorageKeys.readStateId(keyReader.reset(page, entry.getKeyOffset(), entry.getKeyLength()));
-            if (stateId >= 0 && stateId < expiryWatermarks.length && !entry.isLive(expiryWatermarks[stateId])) {
+            if (stateId >= 0
+                    && stateId < expiryWatermarks.length
+                    && !schemas.get(stateId).resolveTtlHistory().isLive(entry, expiryWatermarks[stateId])) {
                 continue;
             }
             if (stateId >= 0 && listStateIds.get(stateId)) {

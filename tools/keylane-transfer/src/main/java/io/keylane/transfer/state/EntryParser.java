@@ -9,6 +9,7 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.format.TaggedExpiry;
 import io.keylane.transfer.editor.ShardEntries;
 import io.keylane.transfer.state.JsonLine.Field;
 import java.util.BitSet;
@@ -76,7 +77,8 @@ public final class EntryParser {
         if (!omittedStateIds.get(format.stateId())) {
             ByteWriter writer = entries.getWriter(shard);
             Entries.writeKey(writer, keyWriter.getArray(), 0, keyWriter.getSize());
-            Entries.writeCell(writer, valueWriter.getArray(), 0, valueWriter.getSize(), expiry);
+            Entries.writeCell(
+                    writer, valueWriter.getArray(), 0, valueWriter.getSize(), TaggedExpiry.encodeUntaggedField(expiry));
         }
         return true;
     }

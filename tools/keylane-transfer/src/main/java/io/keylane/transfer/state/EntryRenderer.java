@@ -29,7 +29,7 @@ final class EntryRenderer {
             format.value().writeField(generator, "value", entry.value());
             if (entry.expiry() != State.NO_EXPIRY) {
                 generator.writeNumberField(
-                        "expiry", format.schema().resolveTtlHistory().fromCellTime(entry.expiry()));
+                        "expiry", format.schema().resolveTtlHistory().fromCellExpiry(entry.expiry()));
             }
         }
         if (!format.isDeclared()) {
