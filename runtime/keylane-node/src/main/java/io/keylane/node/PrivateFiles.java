@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Creates files and directories that only their owner can access. */
@@ -56,6 +57,16 @@ public final class PrivateFiles {
     /** Returns whether {@code file} has the name that {@link #writeFile} leaves if its process is killed. */
     public static boolean isTemporaryFile(Path file) {
         return file.getFileName().toString().matches("\\.\\d+\\.tmp");
+    }
+
+    /** Returns an id of a file that never changes, or "" if it is unknown. No copy has it, since none can keep its inode's change time. */
+    public static String readFileId(Path file) {
+        try {
+            Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,ctime");
+            return attributes.get("ino") + "@" + attributes.get("ctime");
+        } catch (IOException | UnsupportedOperationException exception) {
+            return "";
+        }
     }
 
     /** Makes the content of a file, or the entries of a directory, durable. */

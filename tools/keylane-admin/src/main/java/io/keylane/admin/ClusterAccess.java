@@ -1,10 +1,13 @@
 package io.keylane.admin;
 
+import io.keylane.node.PrivateFiles;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
 import io.keylane.node.config.SettingParsers;
+import io.keylane.node.security.ClusterCredentials;
 import io.keylane.protocol.NodeEndpoint;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -42,6 +45,12 @@ public record ClusterAccess(
                 isTlsEnabled,
                 adminEndpoints,
                 configuration.get(CommonSettings.COORDINATORS));
+    }
+
+    /** Returns the canonical path of {@code securityDirectory}, with an id that tells it from a copy at the same path. */
+    public static String readDirectoryIdentity(Path securityDirectory) throws IOException {
+        return securityDirectory.toFile().getCanonicalPath() + "//"
+                + PrivateFiles.readFileId(securityDirectory.resolve(ClusterCredentials.CLUSTER_ID_FILE));
     }
 
     private static boolean isLoopback(NodeEndpoint endpoint) {

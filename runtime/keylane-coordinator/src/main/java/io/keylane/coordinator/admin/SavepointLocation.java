@@ -9,7 +9,7 @@ import io.keylane.protocol.CheckpointId;
  * @param path the absolute path on {@code host}
  * @param jobInstanceId with {@code checkpoint}, identifies the savepoint on any machine
  * @param directoryId equal on all machines that share the directory, and different for a copy; empty if unknown
- * @param securityDirectory that of the command that wrote it, which tells a local cluster from its copies; empty if unknown
+ * @param securityDirectory the path and id of that of the command that wrote it, which tells a local cluster from its copies; empty if unknown
  */
 public record SavepointLocation(
         String job,

@@ -1,6 +1,7 @@
 package io.keylane.launcher.local;
 
 import com.fasterxml.jackson.core.JacksonException;
+import io.keylane.admin.ClusterAccess;
 import io.keylane.launcher.process.NodeConfiguration;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.PrivateFiles;
@@ -159,14 +160,16 @@ public final class ClusterDirectory {
     }
 
     /**
-     * Returns whether a command that ran with {@code securityDirectory} may have used another path of this cluster. That is a canonical path,
-     * or empty if it is unknown.
+     * Returns whether a command that ran with {@code securityDirectory} may have used another path or copy of this cluster. That is the result
+     * of {@link ClusterAccess#readDirectoryIdentity}, only a canonical path if release 0.4.0 or earlier stored it, or empty if it is unknown.
      */
     boolean mayBeOtherPath(String securityDirectory) {
         try {
             return securityDirectory.isEmpty()
                     ? !readManifest().formerDirectories().isEmpty()
-                    : !securityDirectory.equals(getSecurityDirectory().toFile().getCanonicalPath());
+                    : !securityDirectory.equals(ClusterAccess.readDirectoryIdentity(getSecurityDirectory()))
+                            && !securityDirectory.equals(
+                                    getSecurityDirectory().toFile().getCanonicalPath());
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

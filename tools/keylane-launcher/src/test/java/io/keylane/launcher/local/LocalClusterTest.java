@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.Polling;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.LoopbackPorts;
@@ -107,6 +108,17 @@ class LocalClusterTest {
         assertThat(copy.mayBeOtherPath(original.getSecurityDirectory().toString()))
                 .isTrue();
         assertThat(copy.mayBeOtherPath(copy.getSecurityDirectory().toString())).isFalse();
+    }
+
+    @Test
+    void attributesSavepointToOriginalWhenCopyTakesItsPath(@TempDir Path parent) throws IOException {
+        ClusterDirectory cluster = copyCluster(directory, parent.resolve("cluster"));
+        String writer = ClusterAccess.readDirectoryIdentity(cluster.getSecurityDirectory());
+        assertThat(cluster.mayBeOtherPath(writer)).isFalse();
+
+        copyCluster(new ClusterDirectory(Files.move(cluster.getRoot(), parent.resolve("original"))), cluster.getRoot());
+
+        assertThat(cluster.mayBeOtherPath(writer)).isTrue();
     }
 
     @Test
