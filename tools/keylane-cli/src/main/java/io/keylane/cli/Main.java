@@ -5,6 +5,7 @@ import io.keylane.api.connector.LocalPaths;
 import io.keylane.cli.command.AddPartitionsCommand;
 import io.keylane.cli.command.CheckpointsCommand;
 import io.keylane.cli.command.ClusterCommand;
+import io.keylane.cli.command.CreateSavepointCommand;
 import io.keylane.cli.command.DashboardCommand;
 import io.keylane.cli.command.DemoCommand;
 import io.keylane.cli.command.GatewayCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AddPartitionsCommand.class,
             StateCommand.class,
             SavepointCommand.class,
+            CreateSavepointCommand.Backup.class,
             InitCommand.class,
             NodeCommand.Coordinator.class,
             NodeCommand.Storage.class,

@@ -10,12 +10,9 @@ import io.keylane.transfer.savepoint.SavepointAccess;
 import io.keylane.transfer.savepoint.SavepointAddress;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointStorage;
-import io.keylane.transfer.savepoint.SavepointWriter;
 import io.keylane.transfer.savepoint.TransferAssistant;
-import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,51 +25,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "savepoint",
-        aliases = "backup",
-        subcommands = ScheduleCommand.class,
+        subcommands = {CreateSavepointCommand.class, ScheduleCommand.class},
         description = "Copies a job's state to a directory or to object storage, and restores it.")
 public final class SavepointCommand {
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
-    private static final String WORK_DIRECTORY_DESCRIPTION =
+    static final String WORK_DIRECTORY_DESCRIPTION =
             "A directory on a shared file system, through which 'savepoint assist' on other machines takes part.";
-
-    @Command(
-            name = "create",
-            description = "Copies one checkpoint to a directory or to s3://BUCKET/PREFIX, while the job continues.")
-    void createSavepoint(
-            @Mixin ClusterTarget target,
-            @Mixin SavepointAccessOption accessOption,
-            @Mixin PortableOption portableOption,
-            @Option(names = "--stop", description = "Stops the job first, so that a restore repeats no output.")
-                    boolean stopsJob,
-            @Option(
-                            names = "--base",
-                            paramLabel = "SAVEPOINT",
-                            description = "An earlier savepoint, whose unchanged runs are shared instead of copied.")
-                    @Nullable
-                    SavepointAddress base,
-            @Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION)
-                    @Nullable
-                    Path workDirectory,
-            @Parameters(
-                            paramLabel = "SAVEPOINT",
-                            description = "A new or empty directory or prefix, or that of an interrupted savepoint.")
-                    SavepointAddress address)
-            throws IOException {
-        SavepointAccess access = accessOption.createAccess(target.loadConfiguration());
-        JobGraph graph = portableOption.loadJob(target);
-        target.runOperation(client -> {
-            var writer = new SavepointWriter(
-                    client, address.openStorage(access), base == null ? null : base.openStorage(access), workDirectory);
-            if (stopsJob) {
-                // Without workers, only this command can replay the logged records that a stop waits for.
-                PinnedScan.awaitEditableCheckpoint(client);
-                client.stopJob(STOP_TIMEOUT);
-            }
-            printSavepoint("Saved", writer.writeSavepoint(graph));
-            System.out.printf("Copied %d bytes from the storage nodes.%n", writer.getCopiedBytes());
-        });
-    }
 
     @Command(name = "verify", description = "Reads a savepoint and checks all its checksums.")
     void verifySavepoint(
@@ -206,7 +163,7 @@ public final class SavepointCommand {
         });
     }
 
-    private static void printSavepoint(String action, SavepointManifest manifest) {
+    static void printSavepoint(String action, SavepointManifest manifest) {
         System.out.printf(
                 "%s checkpoint %s of job %s: %d bytes.%n",
                 action,
