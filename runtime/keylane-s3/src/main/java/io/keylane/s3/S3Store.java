@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +27,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -33,10 +35,18 @@ import software.amazon.awssdk.utils.Md5Utils;
 record S3Store(S3Client client, String serverName) implements ObjectStore {
     private static final String CONTENT_TYPE = "application/octet-stream";
     private static final String NO_SUCH_KEY = "NoSuchKey";
+    private static final String NO_SUCH_UPLOAD = "NoSuchUpload";
+    private static final String PRECONDITION_FAILED = "PreconditionFailed";
+    private static final int REQUEST_CONCURRENCY = 32;
 
     @Override
     public String getServerName() {
         return serverName;
+    }
+
+    @Override
+    public int getRequestConcurrency() {
+        return REQUEST_CONCURRENCY;
     }
 
     @Override
@@ -78,7 +88,7 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
         Optional<?> response = trySendRequest(
                 "write",
                 name,
-                Set.of("PreconditionFailed", "ConditionalRequestConflict", NO_SUCH_KEY),
+                Set.of(PRECONDITION_FAILED, NO_SUCH_KEY),
                 () -> client.putObject(
                         request -> request.bucket(name.bucket())
                                 .key(name.key())
@@ -102,6 +112,21 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
                 Set.of(NO_SUCH_KEY),
                 () -> client.deleteObject(
                         request -> request.bucket(name.bucket()).key(name.key())));
+    }
+
+    @Override
+    public void deleteVersion(ObjectName name, String expectedVersion) throws IOException {
+        trySendRequest("delete", name, Set.of(PRECONDITION_FAILED, NO_SUCH_KEY), () -> {
+            var request = DeleteObjectRequest.builder().bucket(name.bucket()).key(name.key());
+            try {
+                return client.deleteObject(request.ifMatch(expectedVersion).build());
+            } catch (S3Exception exception) {
+                if (exception.statusCode() != HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+                    throw exception;
+                }
+                return client.deleteObject(request.ifMatch(null).build());
+            }
+        });
     }
 
     @Override
@@ -164,13 +189,22 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
                         .eTag(partTags.get(index))
                         .build())
                 .toList();
-        sendRequest(
+        Optional<?> response = trySendRequest(
                 "write",
                 name,
+                Set.of(NO_SUCH_UPLOAD),
                 () -> client.completeMultipartUpload(request -> request.bucket(name.bucket())
                         .key(name.key())
                         .uploadId(upload.id())
                         .multipartUpload(content -> content.parts(parts))));
+        // A request that is repeated after a lost response finds the object instead of the upload.
+        if (response.isEmpty()) {
+            sendRequest(
+                    "find the upload or the object",
+                    name,
+                    () -> client.headObject(
+                            request -> request.bucket(name.bucket()).key(name.key())));
+        }
     }
 
     @Override
@@ -179,7 +213,7 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
         trySendRequest(
                 "abort the upload of",
                 name,
-                Set.of("NoSuchUpload"),
+                Set.of(NO_SUCH_UPLOAD),
                 () -> client.abortMultipartUpload(
                         request -> request.bucket(name.bucket()).key(name.key()).uploadId(upload.id())));
     }

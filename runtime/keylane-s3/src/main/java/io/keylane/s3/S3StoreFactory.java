@@ -6,6 +6,7 @@ import io.keylane.storage.object.ObjectStore.ObjectStoreFactory;
 import io.keylane.storage.object.ObjectStoreException;
 import io.keylane.storage.object.ObjectStoreSettings;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Configures the S3 client from the settings, and otherwise as the AWS SDK does by default. */
 public final class S3StoreFactory implements ObjectStoreFactory {
@@ -69,7 +71,13 @@ public final class S3StoreFactory implements ObjectStoreFactory {
                                         .getIntegerValue()
                                         .orElse(DEFAULT_ATTEMPT_COUNT))
                                 .circuitBreakerEnabled(false)
+                                .retryOnException(S3StoreFactory::isConcurrentRequest)
                                 .build()));
+    }
+
+    /** Status 409 is no refusal: the other request for the object may be an earlier attempt of this one, and may still succeed or fail. */
+    private static boolean isConcurrentRequest(Throwable failure) {
+        return failure instanceof S3Exception exception && exception.statusCode() == HttpURLConnection.HTTP_CONFLICT;
     }
 
     private static Optional<URI> findEndpoint(Configuration configuration) {

@@ -1,8 +1,11 @@
 package io.keylane.store;
 
 import io.keylane.store.disk.FileStoreDisk;
+import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.disk.UnlinkedStoreDisk;
 import io.keylane.store.lsm.LsmStateStore;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** Opens the production store. */
@@ -17,12 +20,16 @@ public final class StateStores {
      * @throws StoreException if the directory is unusable or its data is corrupt
      */
     public static StateStore open(Path directory, StoreMemory memory, long hashSeed, MeterRegistry meters) {
-        return LsmStateStore.open(
-                new FileStoreDisk(directory),
-                memory,
-                hashSeed,
-                StoreSizes.DEFAULT,
-                StoreRuntime.createThreaded(),
-                meters);
+        return openStore(new FileStoreDisk(directory), memory, hashSeed, meters);
+    }
+
+    /** Creates a store whose data uses the file system of {@code directory}, and vanishes when it is closed or its process ends. */
+    public static StateStore createTemporary(Path directory, StoreMemory memory, long hashSeed, MeterRegistry meters)
+            throws IOException {
+        return openStore(new UnlinkedStoreDisk(directory), memory, hashSeed, meters);
+    }
+
+    private static StateStore openStore(StoreDisk disk, StoreMemory memory, long hashSeed, MeterRegistry meters) {
+        return LsmStateStore.open(disk, memory, hashSeed, StoreSizes.DEFAULT, StoreRuntime.createThreaded(), meters);
     }
 }

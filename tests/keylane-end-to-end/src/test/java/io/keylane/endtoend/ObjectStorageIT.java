@@ -82,6 +82,19 @@ class ObjectStorageIT extends AccountClusterFixture {
         assertThat(runCommand("savepoint list").requireSuccess().output()).isEmpty();
     }
 
+    @Test
+    void savesAndRestoresWhileOneNodeIsDeniedAccess() {
+        cluster.killNode("storage-0");
+        environment.put("AWS_SECRET_ACCESS_KEY", "wrong-secret");
+        runCommand("cluster start-node", "storage-0").requireSuccess();
+        environment.putAll(server.getEnvironment());
+
+        runCommand("backup", FIRST).requireSuccess();
+        runCommand("savepoint restore", "--replace", FIRST).requireSuccess();
+
+        assertThat(exportEntries().size()).isEqualTo(RECORD_COUNT);
+    }
+
     /** Leaves {@link #FIRST} complete, and storage-0 dead. */
     private void saveWithFaults() {
         environment.put("AWS_SECRET_ACCESS_KEY", "wrong-secret");

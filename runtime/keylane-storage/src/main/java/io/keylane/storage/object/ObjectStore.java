@@ -25,6 +25,9 @@ public interface ObjectStore {
     /** Returns the server's host, without credentials. */
     String getServerName();
 
+    /** Returns how many small requests one operation should have in flight. */
+    int getRequestConcurrency();
+
     /** Returns null if the object does not exist. */
     @Nullable
     VersionedContent readObject(ObjectName name) throws IOException;
@@ -34,11 +37,17 @@ public interface ObjectStore {
 
     void writeObject(ObjectName name, List<byte[]> chunks) throws IOException;
 
-    /** Returns false unless the object has {@code expectedVersion}, or, if that is null, does not exist. */
+    /**
+     * Returns false if the object has another version than {@code expectedVersion}, which is null for a missing object. After an exception,
+     * the write may have been applied, or may be applied later.
+     */
     boolean tryReplaceObject(ObjectName name, @Nullable String expectedVersion, byte[] bytes) throws IOException;
 
     /** The object need not exist. */
     void deleteObject(ObjectName name) throws IOException;
+
+    /** Deletes the object if it has {@code expectedVersion}. A server without conditional deletions deletes any version. */
+    void deleteVersion(ObjectName name, String expectedVersion) throws IOException;
 
     /** Returns the size of each object below {@code directory}, at any depth, by its relative name, if that starts with {@code namePrefix}. */
     Map<String, Long> listObjects(ObjectName directory, String namePrefix) throws IOException;
@@ -51,6 +60,7 @@ public interface ObjectStore {
     /** Returns the part's tag. {@code partNumber} starts at 1. */
     String uploadPart(MultipartUpload upload, int partNumber, List<byte[]> chunks) throws IOException;
 
+    /** No other upload may have the same name. */
     void completeUpload(MultipartUpload upload, List<String> partTags) throws IOException;
 
     /** The upload need not exist. */

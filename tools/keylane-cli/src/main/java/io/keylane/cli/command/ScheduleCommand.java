@@ -66,7 +66,7 @@ final class ScheduleCommand implements Callable<Integer> {
             names = "--keep",
             required = true,
             paramLabel = "COUNT",
-            description = "The number of complete savepoints to keep.")
+            description = "The number of valid savepoints to keep.")
     int keptCount;
 
     @Parameters(
@@ -103,15 +103,20 @@ final class ScheduleCommand implements Callable<Integer> {
     private void runRound(ClusterClient client, SavepointStorage parent, @Nullable JobGraph graph) throws IOException {
         var series = new SavepointSeries(
                 parent, PinnedScan.describeCheckpoint(client).jobInstanceId());
-        SavepointStorage storage = series.selectNext(Instant.now());
-        var writer = new SavepointWriter(client, storage, series.findBase(), null);
+        SavepointSeries.Round round = series.planRound(Instant.now());
+        SavepointWriter writer = SavepointWriter.createForRound(client, round);
         SavepointManifest manifest = writer.writeSavepoint(graph);
         System.out.printf(
                 "Saved checkpoint %s as %s, and copied %d bytes.%n",
-                manifest.checkpoint(), storage, writer.getCopiedBytes());
-        for (SavepointStorage expired : series.listExpired(keptCount)) {
+                manifest.checkpoint(), round.storage(), writer.getCopiedBytes());
+        List<String> failures = series.deleteExpired(round, keptCount, expired -> {
             new RegisteredSavepoints(client, manifest.job()).deleteSavepoint(expired);
             System.out.printf("Deleted %s.%n", expired);
+        });
+        if (interval == null && !failures.isEmpty()) {
+            throw new StartupException(String.join(System.lineSeparator(), failures));
         }
+        // An early repetition of a round that has its savepoint would shorten the history.
+        failures.forEach(System.err::println);
     }
 }

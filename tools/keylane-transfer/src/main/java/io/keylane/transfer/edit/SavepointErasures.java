@@ -8,6 +8,8 @@ import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.SavepointAccess;
 import io.keylane.transfer.savepoint.SavepointAddress;
 import io.keylane.transfer.savepoint.SavepointEraser;
+import io.keylane.transfer.savepoint.SavepointManifest;
+import io.keylane.transfer.savepoint.SavepointStorage;
 import io.keylane.transfer.state.ErasureRequest;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,9 +74,19 @@ record SavepointErasures(
         Set<Integer> allMatchedIndexes = new HashSet<>();
         for (SavepointAddress address : addresses) {
             try {
-                SavepointEraser.Rewrite rewrite = SavepointEraser.eraseKeys(
-                        address.openStorage(savepointAccess), request, isDeferred, lockTimeout);
+                SavepointStorage storage = address.openStorage(savepointAccess);
+                SavepointEraser.Rewrite rewrite = SavepointEraser.eraseKeys(storage, request, isDeferred, lockTimeout);
                 allMatchedIndexes.addAll(rewrite.matchedIndexes());
+                SavepointManifest manifest = SavepointManifest.readManifest(storage);
+                List<String> formerNames =
+                        RenamedTargets.listCandidates(request, manifest.jobInstanceId(), manifest.catalog());
+                if (!formerNames.isEmpty()) {
+                    failures.add(
+                            ("the savepoint %s of an earlier job instance, under the names %s, which an import may have renamed."
+                                            + " Delete it, or run 'keylane savepoint forget' if those are other states")
+                                    .formatted(address, formerNames));
+                    continue;
+                }
                 reachedLocations.stream()
                         .filter(location -> location.path().equals(address.text()))
                         .forEach(location ->

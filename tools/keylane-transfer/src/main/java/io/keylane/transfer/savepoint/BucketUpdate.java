@@ -6,13 +6,15 @@ import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.storage.object.ObjectName;
 import io.keylane.storage.object.ObjectStore.VersionedContent;
+import io.keylane.storage.object.ObjectStoreException;
 import io.keylane.storage.object.ObjectWriter;
 import io.keylane.storage.savepoint.RunCodec;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,68 +25,71 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes a savepoint in object storage. No object is ever overwritten, except the manifest by a conditional write. So of several
- * concurrent updates one commits, and a paused command or node damages nothing. Thread-safe.
+ * Changes a savepoint in object storage. No object is ever overwritten, except the manifest by a conditional write, and no two manifests are
+ * equal. So of several concurrent updates one commits. An update whose write has an unknown outcome deletes nothing. Only {@link #writeRun} is
+ * thread-safe.
  */
 final class BucketUpdate implements SavepointUpdate {
     private final SavepointBucket savepoint;
     private final RunPool pool;
     private final String uploadDirectory = UUID.randomUUID().toString();
 
-    /** Those of this update, and of others that cannot commit after it, because they precede its read of the manifest. */
-    private final List<ObjectName> replacedReferences;
+    /** Those of other updates, which cannot commit after this one, because they precede its read of the manifest. */
+    private final List<ObjectName> earlierReferences;
 
-    private final @Nullable String manifestVersion;
+    private final List<ObjectName> ownReferences = new ArrayList<>();
+
+    /** Null for a creation. */
+    private final @Nullable VersionedContent replacedManifest;
 
     BucketUpdate(SavepointBucket savepoint, boolean isCreation) throws IOException {
         this.savepoint = savepoint;
         pool = savepoint.getPool();
-        replacedReferences = new ArrayList<>(pool.listReferences(savepoint.getPrefix()));
-        VersionedContent manifest = isCreation ? null : pool.store().readObject(savepoint.getManifestName());
-        manifestVersion = manifest == null ? null : manifest.version();
-        if (manifest != null) {
-            addReferences(Set.of(uploadDirectory), null);
+        earlierReferences = pool.listReferences(savepoint.getPrefix());
+        replacedManifest = isCreation ? null : pool.store().readObject(savepoint.getManifestName());
+        if (replacedManifest != null) {
+            addReferences(List.of(uploadDirectory), null);
+        } else if (!isCreation) {
+            throw SavepointManifest.createIncompleteFailure(savepoint);
         }
     }
 
-    private void addReferences(Set<String> names, @Nullable String wrappedKey) throws IOException {
-        replacedReferences.add(
+    private void addReferences(Collection<String> names, @Nullable String wrappedKey) throws IOException {
+        ownReferences.add(
                 pool.writeReferences(savepoint.getPrefix(), new RunPool.References(List.copyOf(names), wrappedKey)));
     }
 
     Creation beginCreation(@Nullable SavepointBase base) throws IOException {
-        Set<String> names = new HashSet<>(Set.of(uploadDirectory));
+        Set<String> sharedNames =
+                new HashSet<>(base == null ? List.of() : base.runs().listObjectNames());
         String earlierKey = null;
-        for (RunPool.References interrupted : pool.readReferences(replacedReferences)) {
-            names.addAll(interrupted.names());
+        for (ObjectName name : earlierReferences) {
+            RunPool.References interrupted = pool.readReferences(name);
+            sharedNames.addAll(interrupted.names());
             earlierKey = interrupted.wrappedKey();
         }
-        List<ObjectName> baseReferences = base != null && base.storage() instanceof SavepointBucket bucket
-                ? pool.listReferences(bucket.getPrefix())
-                : List.of();
-        pool.readReferences(baseReferences).forEach(references -> names.addAll(references.names()));
         DataKey key = savepoint
                 .access
                 .keys()
                 .selectKey(base == null ? earlierKey : base.runs().wrappedKey());
-        addReferences(names, key.wrappedKey());
-        if (!baseReferences.isEmpty()
-                && !pool.listReferences(baseReferences.get(0).getParent()).containsAll(baseReferences)) {
-            // A repeated command must not adopt objects whose deletion has begun.
-            pool.store().deleteObject(replacedReferences.get(replacedReferences.size() - 1));
-            throw new ConflictException(baseReferences.get(0).getParent());
-        }
-        Map<String, Long> sizesByObject = new HashMap<>(pool.listObjects());
-        sizesByObject.keySet().removeIf(name -> !RunPool.isCovered(name, names));
-        if (base != null) {
-            base.runs().listRuns().stream()
-                    .filter(run -> !Long.valueOf(run.fileBytes()).equals(sizesByObject.get(run.object())))
-                    .forEach(run -> sizesByObject.remove(run.object()));
-        }
+        addReferences(List.of(uploadDirectory), key.wrappedKey());
         return new Creation(
                 this,
                 key,
-                new RunUploader(pool.getDirectory(), new RunObjectNames(uploadDirectory, key), sizesByObject));
+                new RunUploader(
+                        savepoint, new RunObjectNames(uploadDirectory, key), () -> shareObjects(sharedNames, key)));
+    }
+
+    /** References {@code names}, and returns the size of each of their objects that no collection can delete any more. */
+    private Map<String, Long> shareObjects(Set<String> names, DataKey key) throws IOException {
+        if (names.isEmpty()) {
+            return Map.of();
+        }
+        addReferences(names, key.wrappedKey());
+        Set<String> announcedNames = pool.readAnnouncedNames();
+        Map<String, Long> sizesByObject = pool.listObjects();
+        sizesByObject.keySet().removeIf(name -> announcedNames.contains(name) || !RunPool.isCovered(name, names));
+        return sizesByObject;
     }
 
     @Override
@@ -109,37 +114,60 @@ final class BucketUpdate implements SavepointUpdate {
     @Override
     public void commitManifest(SavepointManifest manifest) throws IOException {
         SavepointRuns runs = Objects.requireNonNull(manifest.runs());
-        List<String> objectNames = runs.listRuns().stream()
-                .map(SavedRun::object)
-                .filter(Objects::nonNull)
-                .toList();
-        ObjectName references =
-                pool.writeReferences(savepoint.getPrefix(), new RunPool.References(objectNames, runs.wrappedKey()));
-        if (!tryWriteManifest(manifest, runs)) {
-            pool.store().deleteObject(references);
-            pool.store().deleteObject(replacedReferences.get(replacedReferences.size() - 1));
+        byte[] bytes = ManifestEnvelope.formatManifest(manifest, savepoint).getBytes(UTF_8);
+        ObjectName finalReferences = pool.writeReferences(
+                savepoint.getPrefix(), new RunPool.References(runs.listObjectNames(), runs.wrappedKey()));
+        if (!tryWriteManifest(bytes, runs)) {
+            pool.store().deleteObject(finalReferences);
+            deleteReferences(ownReferences);
             pool.collectGarbage();
             throw new ConflictException(savepoint);
+        } else if (replacedManifest != null) {
+            deleteReplacedObjects(runs);
+            return;
         }
-        for (ObjectName replaced : replacedReferences) {
-            pool.store().deleteObject(replaced);
+        // A deletion of the incomplete savepoint may have removed the references just before the manifest arrived.
+        savepoint.checkRunsRetained(runs);
+        try {
+            deleteReplacedObjects(runs);
+        } catch (ObjectStoreException exception) {
+            System.err.printf(
+                    "%s is complete, but unused objects remain until the next savepoint or deletion: %s%n",
+                    savepoint, exception.getMessage());
         }
-        deleteReplacedFiles(runs);
-        pool.collectGarbage();
     }
 
-    /** A command that has deleted this update's references may be deleting its objects. */
-    private boolean tryWriteManifest(SavepointManifest manifest, SavepointRuns runs) throws IOException {
-        if (!pool.listReferences(savepoint.getPrefix())
-                .contains(replacedReferences.get(replacedReferences.size() - 1))) {
+    /** Returns false if another command has deleted this update's references, or has written the manifest. */
+    private boolean tryWriteManifest(byte[] bytes, SavepointRuns runs) throws IOException {
+        if (!pool.listReferences(savepoint.getPrefix()).containsAll(ownReferences)) {
             return false;
+        }
+        Set<String> addedNames = new HashSet<>(runs.listObjectNames());
+        if (replacedManifest != null) {
+            ManifestEnvelope.parseObjectNames(replacedManifest.bytes()).forEach(addedNames::remove);
+        }
+        if (!Collections.disjoint(pool.readAnnouncedNames(), addedNames)) {
+            throw new ConflictException(savepoint);
         }
         savepoint.checkRunSizes(runs);
         return pool.store()
                 .tryReplaceObject(
                         savepoint.getManifestName(),
-                        manifestVersion,
-                        manifest.formatJson().getBytes(UTF_8));
+                        replacedManifest == null ? null : replacedManifest.version(),
+                        bytes);
+    }
+
+    private void deleteReplacedObjects(SavepointRuns runs) throws IOException {
+        deleteReferences(earlierReferences);
+        deleteReferences(ownReferences);
+        deleteReplacedFiles(runs);
+        pool.collectGarbage();
+    }
+
+    private void deleteReferences(List<ObjectName> names) throws IOException {
+        for (ObjectName name : names) {
+            pool.store().deleteObject(name);
+        }
     }
 
     /** Only a directory that was copied to the bucket has runs in its own prefix. */

@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -25,6 +26,10 @@ public final class OperatorKeys {
     public static final OperatorKeys NONE = new OperatorKeys(List.of());
 
     private static final int KEY_BYTES = 32;
+
+    /** A data key is wrapped with this many zeros after it if its manifest is signed. So nobody can pass that manifest off as an earlier version. */
+    private static final int SIGNATURE_MARKER_BYTES = 8;
+
     private static final int MAX_FILE_BYTES = 1024;
     private static final Pattern KEY_FILE = Pattern.compile("\uFEFF?\\s*([A-Za-z0-9+/]{43}=?)\\s*");
     private static final String WRAP_ALGORITHM = "AESWrap";
@@ -52,20 +57,25 @@ public final class OperatorKeys {
         return new OperatorKeys(keys);
     }
 
+    boolean isEmpty() {
+        return keys.isEmpty();
+    }
+
     /** Returns the key of a new savepoint. It is that of {@code earlierWrappedKey} if possible, so that earlier runs can be shared. */
     DataKey selectKey(@Nullable String earlierWrappedKey) {
         if (keys.isEmpty()) {
             return DataKey.NONE;
         }
-        byte[] bytes = tryUnwrapKey(earlierWrappedKey);
-        if (bytes == null) {
-            bytes = new byte[KEY_BYTES];
+        DataKey earlierKey = tryUnwrapKey(earlierWrappedKey);
+        byte[] bytes = earlierKey == null ? new byte[KEY_BYTES] : earlierKey.bytes();
+        if (earlierKey == null) {
             new SecureRandom().nextBytes(bytes);
         }
         try {
             Cipher cipher = Cipher.getInstance(WRAP_ALGORITHM);
             cipher.init(Cipher.WRAP_MODE, keys.get(0));
-            return new DataKey(bytes, Base64.getEncoder().encodeToString(cipher.wrap(new SecretKeySpec(bytes, "AES"))));
+            var markedKey = new SecretKeySpec(Arrays.copyOf(bytes, KEY_BYTES + SIGNATURE_MARKER_BYTES), "AES");
+            return new DataKey(bytes, Base64.getEncoder().encodeToString(cipher.wrap(markedKey)), true);
         } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("Cannot wrap a key with " + WRAP_ALGORITHM, exception);
         }
@@ -80,17 +90,18 @@ public final class OperatorKeys {
         if (wrappedKey == null) {
             return DataKey.NONE;
         }
-        byte[] bytes = tryUnwrapKey(wrappedKey);
-        if (bytes == null) {
+        DataKey key = tryUnwrapKey(wrappedKey);
+        if (key == null) {
             throw new StartupException(savepoint
                     + (keys.isEmpty()
                             ? " is encrypted. Name its key with --encryption-key"
                             : " is encrypted with another key than that of --encryption-key"));
         }
-        return new DataKey(bytes, wrappedKey);
+        return key;
     }
 
-    private byte @Nullable [] tryUnwrapKey(@Nullable String wrappedKey) {
+    @Nullable
+    DataKey tryUnwrapKey(@Nullable String wrappedKey) {
         if (wrappedKey == null) {
             return null;
         }
@@ -98,8 +109,9 @@ public final class OperatorKeys {
             try {
                 Cipher cipher = Cipher.getInstance(WRAP_ALGORITHM);
                 cipher.init(Cipher.UNWRAP_MODE, key);
-                return cipher.unwrap(Base64.getDecoder().decode(wrappedKey), "AES", Cipher.SECRET_KEY)
+                byte[] bytes = cipher.unwrap(Base64.getDecoder().decode(wrappedKey), "AES", Cipher.SECRET_KEY)
                         .getEncoded();
+                return new DataKey(Arrays.copyOf(bytes, KEY_BYTES), wrappedKey, bytes.length > KEY_BYTES);
             } catch (InvalidKeyException | IllegalArgumentException otherKey) {
                 // The next key may match.
             } catch (GeneralSecurityException exception) {

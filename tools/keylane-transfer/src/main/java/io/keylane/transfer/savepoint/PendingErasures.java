@@ -47,8 +47,11 @@ record PendingErasures(List<String> erasureIds, List<ErasedKeys> keys, int[] sha
         ByteWriter writer = new ByteWriter();
         CODEC.writeValue(this, writer);
         byte[] bytes = createCipher(storage, manifest).encryptPart(CIPHER_PART_INDEX, writer.toByteArray());
-        return manifest.withRuns(
+        SavepointManifest newManifest = manifest.withRuns(
                 Objects.requireNonNull(manifest.runs()), Base64.getEncoder().encodeToString(bytes));
+        // Each restore reads them, so a list that exceeds a limit must fail before the commit.
+        readErasures(storage, newManifest);
+        return newManifest;
     }
 
     private static PartCipher createCipher(SavepointStorage storage, SavepointManifest manifest) {

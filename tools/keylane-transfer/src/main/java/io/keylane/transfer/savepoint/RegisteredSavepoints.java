@@ -1,5 +1,6 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
@@ -24,7 +25,7 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
                         storage,
                         jobInstanceId,
                         checkpoint,
-                        client.getAccess().securityDirectory().toFile().getCanonicalPath()),
+                        ClusterAccess.readDirectoryIdentity(client.getAccess().securityDirectory())),
                 true);
     }
 
@@ -78,12 +79,17 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
         }
         storage.deleteSavepoint();
         locations.forEach(location -> client.registerSavepoint(location, false));
+        // A command that has begun another savepoint there may have registered it before that removal.
+        if (storage.hasFiles()) {
+            locations.forEach(location -> client.registerSavepoint(location, true));
+            throw storage.createConcurrentWriteFailure();
+        }
     }
 
     /** Returns whether the savepoint was on this machine or its object storage, and no longer is. */
     public static boolean isMissing(SavepointLocation location, SavepointAccess access) throws IOException {
         SavepointStorage storage = openStorage(location, access);
-        return location.host().equals(storage.getHostName()) && storage.isMissing();
+        return storage.isOnHost(location.host()) && storage.isMissing();
     }
 
     /**
@@ -120,7 +126,7 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
     /** Returns whether what this machine has at the address of {@code location} is the registered savepoint, and not a copy. */
     public static boolean isRegisteredStorage(SavepointLocation location, SavepointAccess access) throws IOException {
         SavepointStorage storage = openStorage(location, access);
-        return location.host().equals(storage.getHostName())
+        return storage.isOnHost(location.host())
                 || (!location.directoryId().isEmpty() && location.directoryId().equals(storage.readDirectoryId()));
     }
 

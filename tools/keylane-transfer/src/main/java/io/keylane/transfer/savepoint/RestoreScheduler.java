@@ -3,6 +3,7 @@ package io.keylane.transfer.savepoint;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
+import io.keylane.node.StartupException;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
 import io.keylane.transfer.session.Futures;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Offers each shard of a savepoint to its replicas, and waits until every reachable replica and a quorum have it. All replicas read from
  * object storage. From a directory only the first reachable one does, and the others repair theirs. A node with a stalled disk is reachable, so after {@link #STALL_TIMEOUT}
  * without progress, each replica that lacks a shard gets the offer, and a quorum suffices.
- * The members of a {@link TransferGroup} offer equal shares.
+ * A node that fails to read an object gets no further offers, and repairs its shards too. The members of a {@link TransferGroup} offer equal shares.
  */
 final class RestoreScheduler implements RestoreServer.Listener {
     private static final long OFFER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -58,6 +60,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
     private final long startNanos;
     private final ProgressReporter progress = new ProgressReporter("Restoring");
     private final Map<String, NodeStatus> statusesByNode = new ConcurrentHashMap<>();
+    private final Map<String, String> readFailuresByNode = new ConcurrentHashMap<>();
     private final AtomicLong unreportedBytes = new AtomicLong();
     private final CompletableFuture<Boolean> failure = new CompletableFuture<>();
     private long lastQuorumNanos;
@@ -137,6 +140,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
     int[] selectShards(Placement placement, int nodeIndex, IntPredicate isOwnShard) {
         return IntStream.range(0, placement.getShardCount())
                 .filter(isOwnShard)
+                .filter(shard -> findReadFailure(placement, nodeIndex) == null)
                 .filter(shard -> {
                     int[] replicas = listReachableReplicas(placement, shard);
                     if (hasStalled || source.storage() instanceof SavepointBucket) {
@@ -162,6 +166,9 @@ final class RestoreScheduler implements RestoreServer.Listener {
             hasQuorum &= replicas.length > Placement.REPLICA_COUNT / 2;
             reachableCount += replicas.length;
             int restoredReplicaCount = countRestored(placement, shard, replicas);
+            if (restoredReplicaCount == 0) {
+                requireReader(placement, replicas);
+            }
             restoredCount += restoredReplicaCount;
             reachableBytes += replicas.length * shardBytes[shard];
             restoredBytes += restoredReplicaCount * shardBytes[shard];
@@ -186,6 +193,20 @@ final class RestoreScheduler implements RestoreServer.Listener {
             progress.recordWait("a quorum of the storage nodes");
         }
         return isQuorumRestored && (isStalled || restoredCount == reachableCount);
+    }
+
+    private void requireReader(Placement placement, int[] replicas) {
+        List<String> failures = Arrays.stream(replicas)
+                .mapToObj(node -> findReadFailure(placement, node))
+                .filter(Objects::nonNull)
+                .toList();
+        if (!failures.isEmpty() && failures.size() == replicas.length) {
+            throw new StartupException(String.join(System.lineSeparator(), failures));
+        }
+    }
+
+    private @Nullable String findReadFailure(Placement placement, int nodeIndex) {
+        return readFailuresByNode.get(placement.nodes().get(nodeIndex).name());
     }
 
     private int[] listReachableReplicas(Placement placement, int shard) {
@@ -219,6 +240,11 @@ final class RestoreScheduler implements RestoreServer.Listener {
             unreportedBytes.addAndGet(
                     Math.max(0, status.copiedBytes() - previous.copiedBytes.orElse(status.copiedBytes())));
         }
+    }
+
+    @Override
+    public void handleReadFailure(String nodeName, String reason) {
+        readFailuresByNode.putIfAbsent(nodeName, nodeName + ": " + reason);
     }
 
     @Override

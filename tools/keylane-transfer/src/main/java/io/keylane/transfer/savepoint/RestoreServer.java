@@ -41,6 +41,9 @@ final class RestoreServer implements MessageHandler, AutoCloseable {
     interface Listener {
         void handleStatus(String nodeName, RestoreStatus status);
 
+        /** The node cannot read an object. */
+        void handleReadFailure(String nodeName, String reason);
+
         void recordBytes(long byteCount);
 
         void handleFailure(Throwable failure);
@@ -81,7 +84,7 @@ final class RestoreServer implements MessageHandler, AutoCloseable {
         if (message instanceof RestoreStatus status) {
             listener.handleStatus(senderName, status);
         } else if (message instanceof RestoreFailure failure) {
-            listener.handleFailure(new StartupException(senderName + ": " + failure.reason()));
+            listener.handleReadFailure(senderName, failure.reason());
         } else if (message instanceof SnapshotRequest request) {
             List<SnapshotSummary> snapshots = request.queries().stream()
                     .map(query -> new SnapshotSummary(

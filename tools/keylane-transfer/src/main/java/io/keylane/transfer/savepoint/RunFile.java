@@ -28,8 +28,16 @@ final class RunFile {
         return directory.resolve(getName(shard, runId));
     }
 
-    static Path createPartialPath(Path file) {
-        return file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + PARTIAL_SUFFIX);
+    static Path createPartialPath(Path file, DataKey key) {
+        return file.resolveSibling(file.getFileName() + formatKeyInfix(key) + UUID.randomUUID() + PARTIAL_SUFFIX);
+    }
+
+    static boolean isPartialFileOfOtherKey(Path file, DataKey key) {
+        return isPartialFile(file) && !file.getFileName().toString().contains(formatKeyInfix(key));
+    }
+
+    private static String formatKeyInfix(DataKey key) {
+        return "." + key.computeFingerprint() + "-";
     }
 
     static Path getFinalPath(Path partialFile) {

@@ -38,7 +38,7 @@ final class RunFileWriter implements Closeable {
     private RunFileWriter(Path file, long runId, DataKey key) throws IOException {
         this.file = file;
         this.runId = runId;
-        partialFile = RunFile.createPartialPath(file);
+        partialFile = RunFile.createPartialPath(file, key);
         this.key = key;
         parts = new RunCodec(runId, key.bytes());
         channel = FileChannel.open(
@@ -64,28 +64,17 @@ final class RunFileWriter implements Closeable {
         return copyIntactParts(new RunFileWriter(file, runId, key), earlierFile);
     }
 
-    /** Like {@link #create}, for a savepoint that has no manifest yet; see {@link #checkFence}. */
+    /** Like {@link #create}, for a savepoint that has no manifest yet; see {@link CreationFence}. */
     static RunFileWriter createFenced(Path file, long runId, DataKey key, @Nullable Path earlierFile)
             throws IOException {
         RunFileWriter writer = new RunFileWriter(file, runId, key);
         try {
-            checkFence(writer.partialFile);
+            CreationFence.checkFence(writer.partialFile, key);
         } catch (IOException exception) {
             writer.close();
             throw exception;
         }
         return copyIntactParts(writer, earlierFile);
-    }
-
-    /**
-     * Deletes the new {@code partialFile}, and fails, if its savepoint is complete. A file that passes precedes the
-     * manifest, so the cleanup after the manifest unlinks it, and its writer can neither rename it nor add to the directory.
-     */
-    private static void checkFence(Path partialFile) throws IOException {
-        if (Files.exists(partialFile.resolveSibling(SavepointManifest.FILE_NAME))) {
-            Files.deleteIfExists(partialFile);
-            throw new NoSuchFileException(partialFile.toString(), null, "Another command has completed the savepoint");
-        }
     }
 
     private static RunFileWriter copyIntactParts(RunFileWriter writer, @Nullable Path earlierFile) throws IOException {

@@ -1,17 +1,18 @@
 package io.keylane.transfer.savepoint;
 
 import com.fasterxml.jackson.core.JacksonException;
-import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.storage.object.ObjectName;
 import io.keylane.storage.object.ObjectStore;
 import io.keylane.storage.object.ObjectStore.MultipartUpload;
 import io.keylane.storage.object.ObjectStore.VersionedContent;
 import io.keylane.transfer.session.Futures;
+import java.io.CharConversionException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,23 +24,33 @@ import org.jspecify.annotations.Nullable;
  * The run objects of all savepoints that have one parent prefix. They are outside the savepoints' own prefixes, so deleting one of those
  * by hand never damages another savepoint.
  *
- * <p>Each savepoint has immutable {@link References} with unique names, and an object is deleted once none covers it. That needs no
- * lock: a command writes its references before its uploads, and after adopting a base's it checks that those still exist. The collection
- * lists the objects before the references, and lists those until they are stable.
+ * <p>An object is garbage if neither a manifest nor the {@link References} of a savepoint cover it. Both have unique names. No lock is needed:
+ *
+ * <ul>
+ *   <li>A collection announces the objects that it has selected, then reads the references and the manifests again, and deletes only what
+ *       is still garbage. The announcement remains until those objects are gone.
+ *   <li>A command writes its references or its manifest, then reads the announcements, and then lists the objects.
+ * </ul>
+ *
+ * <p>So an object that such a command finds unannounced and present remains as long as the references or the manifest do.
  */
 record RunPool(ObjectStore store, ObjectName parent) {
     static final String DIRECTORY_NAME = "keylane-runs";
 
     private static final String REFERENCES_PREFIX = "keylane-references-";
-    private static final int THREAD_COUNT = 32;
+    private static final String ANNOUNCEMENTS_PREFIX = "keylane-deletion-";
 
     /**
      * @param names of objects in the pool, or of the directories to which running and interrupted commands upload
      * @param wrappedKey that of the command, so that its repetition can keep the runs
      */
-    record References(List<String> names, @Nullable String wrappedKey) {}
+    record References(List<String> names, @Nullable String wrappedKey) {
+        static final References NONE = new References(List.of(), null);
+    }
 
-    private record Garbage(List<ObjectName> objects, List<MultipartUpload> uploads) {}
+    private interface Request<T> {
+        void sendRequest(T element) throws IOException;
+    }
 
     ObjectName getDirectory() {
         return parent.resolveChild(DIRECTORY_NAME);
@@ -55,88 +66,136 @@ record RunPool(ObjectStore store, ObjectName parent) {
     }
 
     ObjectName writeReferences(ObjectName savepoint, References references) throws IOException {
-        ObjectName name = savepoint.resolveChild(REFERENCES_PREFIX + UUID.randomUUID());
-        store.writeObject(name, List.of(AdminJson.MAPPER.writeValueAsBytes(references)));
+        return writeNames(savepoint, REFERENCES_PREFIX, references);
+    }
+
+    private ObjectName writeNames(ObjectName directory, String namePrefix, References names) throws IOException {
+        ObjectName name = directory.resolveChild(namePrefix + UUID.randomUUID());
+        store.writeObject(name, List.of(AdminJson.MAPPER.writeValueAsBytes(names)));
         return name;
     }
 
     List<ObjectName> listReferences(ObjectName savepoint) throws IOException {
-        return store.listObjects(savepoint, REFERENCES_PREFIX).keySet().stream()
-                .map(savepoint::resolveChild)
+        return listNames(savepoint, REFERENCES_PREFIX);
+    }
+
+    private List<ObjectName> listNames(ObjectName directory, String namePrefix) throws IOException {
+        return store.listObjects(directory, namePrefix).keySet().stream()
+                .map(directory::resolveChild)
                 .toList();
     }
 
-    /** Omits those that no longer exist. */
-    List<References> readReferences(Collection<ObjectName> names) throws IOException {
-        List<References> references = new ArrayList<>();
-        for (ObjectName name : names) {
-            VersionedContent content = store.readObject(name);
-            try {
-                if (content != null) {
-                    references.add(AdminJson.MAPPER.readValue(content.bytes(), References.class));
-                }
-            } catch (JacksonException exception) {
-                throw new StartupException(
-                        "%s is damaged, so no run can be deleted until its savepoint is".formatted(name), exception);
-            }
+    /** A deleted or malformed object covers nothing. The manifest of a complete savepoint covers its runs too. */
+    References readReferences(ObjectName name) throws IOException {
+        VersionedContent content = store.readObject(name);
+        try {
+            References references =
+                    content == null ? null : AdminJson.MAPPER.readValue(content.bytes(), References.class);
+            return references == null || references.names == null ? References.NONE : references;
+        } catch (JacksonException | CharConversionException malformed) {
+            return References.NONE;
         }
-        return references;
     }
 
-    boolean hasGarbage() throws IOException {
-        Garbage garbage = findGarbage();
-        return !garbage.objects.isEmpty() || !garbage.uploads.isEmpty();
+    /** Returns the objects that a running or interrupted collection may delete at any time. */
+    Set<String> readAnnouncedNames() throws IOException {
+        Set<String> names = new HashSet<>();
+        readAnnouncements().values().forEach(names::addAll);
+        return names;
     }
 
-    /** Deletes the objects and unfinished uploads that no savepoint references. */
-    void collectGarbage() throws IOException {
-        Garbage garbage = findGarbage();
-        List<Futures.Task> deletions = new ArrayList<>();
-        garbage.uploads.forEach(upload -> deletions.add(() -> store.abortUpload(upload)));
-        garbage.objects.forEach(object -> deletions.add(() -> store.deleteObject(object)));
-        Futures.runTasks(deletions, THREAD_COUNT);
-    }
-
-    private Garbage findGarbage() throws IOException {
-        List<MultipartUpload> uploads = store.listUploads(getDirectory());
-        Set<String> objectNames = listObjects().keySet();
-        Set<String> referencedNames = readReferencedNames();
-        int prefixLength = getDirectory().getChildPrefix().length();
-        return new Garbage(
-                objectNames.stream()
-                        .filter(name -> !isCovered(name, referencedNames))
-                        .map(getDirectory()::resolveChild)
-                        .toList(),
-                uploads.stream()
-                        .filter(upload -> !isCovered(upload.name().key().substring(prefixLength), referencedNames))
-                        .toList());
+    private Map<ObjectName, List<String>> readAnnouncements() throws IOException {
+        Map<ObjectName, List<String>> namesByAnnouncement = new LinkedHashMap<>();
+        for (ObjectName announcement : listNames(getDirectory(), ANNOUNCEMENTS_PREFIX)) {
+            namesByAnnouncement.put(announcement, readReferences(announcement).names);
+        }
+        return namesByAnnouncement;
     }
 
     /** Returns the size of each object by its name in the pool. */
     Map<String, Long> listObjects() throws IOException {
-        return store.listObjects(getDirectory(), "");
+        Map<String, Long> sizesByName = new LinkedHashMap<>(store.listObjects(getDirectory(), ""));
+        sizesByName.keySet().removeIf(name -> name.startsWith(ANNOUNCEMENTS_PREFIX));
+        return sizesByName;
+    }
+
+    boolean hasGarbage() throws IOException {
+        return !findAbandonedUploads().isEmpty()
+                || !selectGarbage(listObjects().keySet()).isEmpty();
+    }
+
+    /** Deletes the objects and unfinished uploads that no savepoint needs, and the announcements of objects that are gone. */
+    void collectGarbage() throws IOException {
+        runForEach(findAbandonedUploads(), store::abortUpload);
+        Map<ObjectName, List<String>> earlierAnnouncements = readAnnouncements();
+        Set<String> objectNames = listObjects().keySet();
+        List<String> candidates = selectGarbage(objectNames);
+        if (!candidates.isEmpty()) {
+            ObjectName announcement =
+                    writeNames(getDirectory(), ANNOUNCEMENTS_PREFIX, new References(candidates, null));
+            List<String> garbage = selectGarbage(candidates);
+            runForEach(garbage, name -> store.deleteObject(getDirectory().resolveChild(name)));
+            garbage.forEach(objectNames::remove);
+            store.deleteObject(announcement);
+        }
+        for (Map.Entry<ObjectName, List<String>> announcement : earlierAnnouncements.entrySet()) {
+            if (Collections.disjoint(objectNames, announcement.getValue())) {
+                store.deleteObject(announcement.getKey());
+            }
+        }
+    }
+
+    private List<MultipartUpload> findAbandonedUploads() throws IOException {
+        List<MultipartUpload> uploads = store.listUploads(getDirectory());
+        Set<String> referencedNames = uploads.isEmpty() ? Set.of() : readReferencedNames();
+        int prefixLength = getDirectory().getChildPrefix().length();
+        return uploads.stream()
+                .filter(upload -> !isCovered(upload.name().key().substring(prefixLength), referencedNames))
+                .toList();
+    }
+
+    /** Reads the manifests last, because a command writes its manifest before it deletes references. */
+    private List<String> selectGarbage(Collection<String> objectNames) throws IOException {
+        Set<String> referencedNames = readReferencedNames();
+        List<String> unreferencedNames = objectNames.stream()
+                .filter(name -> !isCovered(name, referencedNames))
+                .toList();
+        Set<String> savedNames = ConcurrentHashMap.newKeySet();
+        if (!unreferencedNames.isEmpty()) {
+            runForEach(listSavepoints(), savepoint -> {
+                VersionedContent manifest = store.readObject(savepoint.resolveChild(SavepointManifest.FILE_NAME));
+                if (manifest != null) {
+                    savedNames.addAll(ManifestEnvelope.parseObjectNames(manifest.bytes()));
+                }
+            });
+        }
+        return unreferencedNames.stream()
+                .filter(name -> !savedNames.contains(name))
+                .toList();
     }
 
     private Set<String> readReferencedNames() throws IOException {
-        Set<String> names = new HashSet<>();
-        Map<String, List<ObjectName>> earlierListing = null;
-        for (var listing = listAllReferences(); !listing.equals(earlierListing); listing = listAllReferences()) {
-            for (List<ObjectName> savepointReferences : listing.values()) {
-                readReferences(savepointReferences).forEach(references -> names.addAll(references.names));
+        Set<String> names = ConcurrentHashMap.newKeySet();
+        runForEach(listSavepoints(), savepoint -> {
+            for (ObjectName references : listReferences(savepoint)) {
+                names.addAll(readReferences(references).names);
             }
-            earlierListing = listing;
-        }
+        });
         return names;
     }
 
-    private Map<String, List<ObjectName>> listAllReferences() throws IOException {
-        Map<String, List<ObjectName>> referencesBySavepoint = new ConcurrentHashMap<>();
+    private List<ObjectName> listSavepoints() throws IOException {
+        return store.listDirectories(parent).stream()
+                .filter(name -> !name.equals(DIRECTORY_NAME))
+                .map(parent::resolveChild)
+                .toList();
+    }
+
+    private <T> void runForEach(List<T> elements, Request<T> request) throws IOException {
         Futures.runTasks(
-                store.listDirectories(parent).stream()
-                        .<Futures.Task>map(name ->
-                                () -> referencesBySavepoint.put(name, listReferences(parent.resolveChild(name))))
+                elements.stream()
+                        .<Futures.Task>map(element -> () -> request.sendRequest(element))
                         .toList(),
-                THREAD_COUNT);
-        return referencesBySavepoint;
+                store.getRequestConcurrency());
     }
 }

@@ -4,7 +4,6 @@ import io.keylane.admin.ProgressReporter;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
-import io.keylane.storage.savepoint.SavedRunReader;
 import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.transfer.load.ImportSession;
 import io.keylane.transfer.session.Futures;
@@ -17,7 +16,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a savepoint that consists of runs. */
@@ -68,22 +66,14 @@ final class RunSavepoint implements Savepoint {
         for (int shard = 0; shard < runs.shards().size(); shard++) {
             for (SavepointRuns.SavedRun run : runs.shards().get(shard)) {
                 int runShard = shard;
-                tasks.add(() -> verifyRun(runShard, run, byteCount -> {
+                tasks.add(() -> source.storage().verifyRun(runShard, run, source.key(), byteCount -> {
                     synchronized (progress) {
                         progress.recordProgress((double) verifiedBytes.addAndGet(byteCount) / totalBytes, byteCount);
                     }
                 }));
             }
         }
-        Futures.runTasks(tasks, Runtime.getRuntime().availableProcessors());
-    }
-
-    private void verifyRun(int shard, SavepointRuns.SavedRun run, LongConsumer progressListener) throws IOException {
-        AtomicLong offset = new AtomicLong();
-        try (SavedRunReader reader = source.openRun(shard, run.parseId())) {
-            reader.readPages((page, partIndex) ->
-                    progressListener.accept(reader.getOffset() - offset.getAndSet(reader.getOffset())));
-        }
+        Futures.runTasks(tasks, source.storage().getReaderCount());
     }
 
     /**
@@ -114,6 +104,7 @@ final class RunSavepoint implements Savepoint {
                         session.submitCommit(editor -> editor.commitWithoutSegments(epoch, restoreProgress)))
                 : session.grant().completed();
         String address = source.storage().getAbsoluteAddress();
+        long manifestChecksum = manifest.computeChecksum();
         restoreShards(
                 session,
                 placement -> new TransferPlan(
@@ -125,7 +116,8 @@ final class RunSavepoint implements Savepoint {
                         null,
                         runs.wrappedKey(),
                         RunFile.COMPRESSOR_VERSION,
-                        Long.MIN_VALUE));
+                        Long.MIN_VALUE,
+                        manifestChecksum));
     }
 
     private void restoreShards(ImportSession session, Function<Placement, TransferPlan> planFactory)

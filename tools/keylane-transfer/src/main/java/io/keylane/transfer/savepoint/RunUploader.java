@@ -1,30 +1,49 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.node.StartupException;
 import io.keylane.protocol.message.RunMessage.RunSummary;
-import io.keylane.storage.object.ObjectName;
+import io.keylane.storage.object.ObjectStoreException;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Has the storage nodes upload the runs that a {@link RunPool} lacks. */
+/** Has the storage nodes upload the runs that a {@link RunPool} lacks. It reads each object that it shares, and replaces a damaged one. */
 final class RunUploader implements RunTransfer {
     private static final int STREAMS_PER_NODE = 6;
 
-    private final ObjectName poolDirectory;
+    interface SharedObjects {
+        /** Returns the size of each object of the pool that the savepoint may share. */
+        Map<String, Long> referenceObjects() throws IOException;
+    }
+
+    private record PoolObject(String name, long byteCount, boolean isVerified) {}
+
+    private final SavepointBucket savepoint;
     private final RunObjectNames names;
+    private final SharedObjects sharedObjects;
+    private final Map<String, PoolObject> objectsByContentId = new ConcurrentHashMap<>();
 
-    /** The name and size of each object. */
-    private final Map<String, Map.Entry<String, Long>> objectsByContentId = new ConcurrentHashMap<>();
+    /** Each verification holds the blocks that it prefetches. */
+    private final Semaphore verificationPermits;
 
-    /** {@code sizesByObject} has the objects of the pool that the savepoint may share. */
-    RunUploader(ObjectName poolDirectory, RunObjectNames names, Map<String, Long> sizesByObject) {
-        this.poolDirectory = poolDirectory;
+    RunUploader(SavepointBucket savepoint, RunObjectNames names, SharedObjects sharedObjects) throws IOException {
+        verificationPermits = new Semaphore(savepoint.getReaderCount());
+        this.savepoint = savepoint;
         this.names = names;
-        sizesByObject.forEach(
-                (name, size) -> objectsByContentId.put(RunObjectNames.parseContentId(name), Map.entry(name, size)));
+        this.sharedObjects = sharedObjects;
+    }
+
+    @Override
+    public void shareBaseRuns() throws IOException {
+        sharedObjects
+                .referenceObjects()
+                .forEach((name, byteCount) -> objectsByContentId.putIfAbsent(
+                        RunObjectNames.parseContentId(name), new PoolObject(name, byteCount, false)));
     }
 
     @Override
@@ -35,16 +54,33 @@ final class RunUploader implements RunTransfer {
     @Override
     public @Nullable SavedRun saveRun(PinnedReplica replica, RunSummary run) throws IOException {
         String contentId = names.createContentId(replica.getShard(), run);
-        Map.Entry<String, Long> object = objectsByContentId.get(contentId);
-        if (object == null) {
+        PoolObject object = objectsByContentId.get(contentId);
+        SavedRun savedRun = object == null ? null : SavedRun.create(run, object.byteCount, object.name);
+        if (object == null || savedRun == null || !(object.isVerified || verifyObject(replica.getShard(), savedRun))) {
+            objectsByContentId.remove(contentId);
             String name = names.createName(replica.getShard(), run);
-            OptionalLong size = replica.uploadRun(run.runId(), poolDirectory.resolveChild(name), names.key());
+            OptionalLong size = replica.uploadRun(
+                    run.runId(), savepoint.getPool().getDirectory().resolveChild(name), names.key());
             if (size.isEmpty()) {
                 return null;
             }
-            object = Map.entry(name, size.getAsLong());
-            objectsByContentId.put(contentId, object);
+            savedRun = SavedRun.create(run, size.getAsLong(), name);
         }
-        return SavedRun.create(run, object.getValue(), object.getKey());
+        objectsByContentId.put(
+                contentId, new PoolObject(Objects.requireNonNull(savedRun.object()), savedRun.fileBytes(), true));
+        return savedRun;
+    }
+
+    private boolean verifyObject(int shard, SavedRun run) throws IOException {
+        verificationPermits.acquireUninterruptibly();
+        try {
+            savepoint.verifyRun(shard, run, names.key(), byteCount -> {});
+            return true;
+        } catch (StartupException | ObjectStoreException exception) {
+            System.err.printf("%s. Copying its run from the cluster.%n", exception.getMessage());
+            return false;
+        } finally {
+            verificationPermits.release();
+        }
     }
 }

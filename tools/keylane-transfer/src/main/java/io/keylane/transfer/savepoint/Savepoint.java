@@ -36,6 +36,11 @@ public interface Savepoint extends StateSource {
     private static Savepoint openLocked(SavepointStorage storage, @Nullable Path workDirectory, SavepointLock lock)
             throws IOException {
         SavepointManifest manifest = SavepointManifest.readManifest(storage);
+        if (manifest.findWrappedKey() == null && !storage.access.keys().isEmpty()) {
+            throw new StartupException(
+                    "%s is not encrypted, so --encryption-key cannot authenticate it. Omit that option if it was written without a key"
+                            .formatted(storage));
+        }
         SavepointRuns runs = manifest.runs();
         if (runs == null && workDirectory != null) {
             throw new StartupException(

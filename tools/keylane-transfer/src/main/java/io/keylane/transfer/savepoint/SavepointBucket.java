@@ -11,8 +11,14 @@ import io.keylane.storage.savepoint.RunCodec;
 import io.keylane.storage.savepoint.SavedRunReader;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +80,23 @@ final class SavepointBucket extends SavepointStorage {
         return getStore().getServerName();
     }
 
+    /** Two names are those of one server if they have an address and the port in common. */
+    @Override
+    boolean isOnHost(String hostName) throws IOException {
+        return super.isOnHost(hostName) || !Collections.disjoint(resolveServer(hostName), resolveServer(getHostName()));
+    }
+
+    private static List<String> resolveServer(String serverName) {
+        try {
+            URI server = new URI("//" + serverName).parseServerAuthority();
+            return Arrays.stream(InetAddress.getAllByName(server.getHost()))
+                    .map(address -> address.getHostAddress() + ":" + server.getPort())
+                    .toList();
+        } catch (URISyntaxException | UnknownHostException unknown) {
+            return List.of();
+        }
+    }
+
     @Override
     String readDirectoryId() {
         return "";
@@ -81,7 +104,12 @@ final class SavepointBucket extends SavepointStorage {
 
     @Override
     boolean isMissing() throws IOException {
-        return listNames().isEmpty() && !getPool().hasGarbage();
+        return !hasFiles() && !getPool().hasGarbage();
+    }
+
+    @Override
+    boolean hasFiles() throws IOException {
+        return !listNames().isEmpty();
     }
 
     @Override
@@ -126,6 +154,24 @@ final class SavepointBucket extends SavepointStorage {
         prefetcher.setSequence(Map.of(name, run.fileBytes()));
         return new SavedRunReader(
                 name.toString(), prefetcher.openObject(name), new RunCodec(run.parseId(), key.bytes()));
+    }
+
+    @Override
+    int getReaderCount() throws IOException {
+        return Math.min(super.getReaderCount(), getStore().getRequestConcurrency());
+    }
+
+    @Override
+    Object readRunIdentity(int shard, SavedRun run) throws IOException {
+        return getRunName(shard, run);
+    }
+
+    @Override
+    void checkRunsRetained(SavepointRuns runs) throws IOException {
+        if (!Collections.disjoint(getPool().readAnnouncedNames(), runs.listObjectNames())) {
+            throw new StartupException("Another command may be deleting runs of %s".formatted(prefix));
+        }
+        checkRunSizes(runs);
     }
 
     @Override
@@ -197,11 +243,26 @@ final class SavepointBucket extends SavepointStorage {
                         "Nothing was deleted: %s has %s, which belongs to no savepoint".formatted(prefix, name));
             }
         }
-        getStore().deleteObject(getManifestName());
+        // A delayed request must not delete the manifest of a later savepoint.
+        VersionedContent manifest =
+                names.contains(SavepointManifest.FILE_NAME) ? getStore().readObject(getManifestName()) : null;
+        if (manifest != null) {
+            getStore().deleteVersion(getManifestName(), manifest.version());
+        }
+        requireNoManifest();
         for (String name : names) {
-            getStore().deleteObject(prefix.resolveChild(name));
+            if (!name.equals(SavepointManifest.FILE_NAME)) {
+                getStore().deleteObject(prefix.resolveChild(name));
+            }
         }
         pool.collectGarbage();
+        requireNoManifest();
+    }
+
+    private void requireNoManifest() throws IOException {
+        if (readManifestBytes() != null) {
+            throw createConcurrentWriteFailure();
+        }
     }
 
     Set<String> listNames() throws IOException {

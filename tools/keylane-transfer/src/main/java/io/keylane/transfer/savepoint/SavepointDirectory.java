@@ -9,8 +9,11 @@ import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A savepoint in a directory, which has its manifest and a {@link RunFile} for each run. */
 final class SavepointDirectory extends SavepointStorage {
-    /** Has the wrapped key until the manifest does, so that a repeated command can keep the runs. */
-    private static final String KEY_FILE_NAME = "wrapped-key";
-
     private final Path directory;
 
     SavepointDirectory(Path directory, SavepointAccess access) {
         super(access);
         this.directory = directory;
+    }
+
+    Path getPath() {
+        return directory;
     }
 
     @Override
@@ -51,16 +55,10 @@ final class SavepointDirectory extends SavepointStorage {
         }
     }
 
-    /** No command changes the lock file after its creation, and no copy can keep its inode's change time. */
+    /** No command changes the lock file after its creation. */
     @Override
     String readDirectoryId() {
-        try {
-            Map<String, Object> attributes =
-                    Files.readAttributes(directory.resolve(SavepointLock.FILE_NAME), "unix:ino,ctime");
-            return attributes.get("ino") + "@" + attributes.get("ctime");
-        } catch (IOException | UnsupportedOperationException exception) {
-            return "";
-        }
+        return PrivateFiles.readFileId(directory.resolve(SavepointLock.FILE_NAME));
     }
 
     @Override
@@ -100,6 +98,14 @@ final class SavepointDirectory extends SavepointStorage {
         return RunFile.openFile(RunFile.getPath(directory, shard, run.parseId()), run.parseId(), key);
     }
 
+    /** Hard links have the same file key. */
+    @Override
+    Object readRunIdentity(int shard, SavedRun run) throws IOException {
+        Path file = RunFile.getPath(directory, shard, run.parseId());
+        return Objects.requireNonNullElse(
+                Files.readAttributes(file, BasicFileAttributes.class).fileKey(), file);
+    }
+
     @Override
     void checkRunSizes(SavepointRuns runs) throws IOException {
         for (Map.Entry<Path, Long> file : runs.listFiles(directory).entrySet()) {
@@ -125,12 +131,12 @@ final class SavepointDirectory extends SavepointStorage {
         return RunFile.isRunFile(file)
                 || PrivateFiles.isTemporaryFile(file)
                 || file.endsWith(SavepointLock.FILE_NAME)
-                || file.endsWith(KEY_FILE_NAME);
+                || file.endsWith(CreationFence.KEY_FILE_NAME);
     }
 
     @Override
     SavepointUpdate.Creation beginCreation(@Nullable SavepointBase base) throws IOException {
-        SavepointUpdate update = beginUpdate(SavepointLock.DEFAULT_TIMEOUT);
+        SavepointUpdate update = lockForCreation();
         try {
             // The lock's previous holder may have completed a savepoint.
             prepareCreation();
@@ -139,7 +145,12 @@ final class SavepointDirectory extends SavepointStorage {
                     Files.delete(file);
                 }
             }
-            DataKey key = storeKey(base);
+            DataKey key = access.keys()
+                    .selectKey(
+                            base == null
+                                    ? CreationFence.readWrappedKey(directory)
+                                    : base.runs().wrappedKey());
+            CreationFence.storeKey(directory, key);
             Path baseDirectory = base == null ? null : base.storage().requireDirectory("--base");
             return new SavepointUpdate.Creation(update, key, new RunDownloader(directory, baseDirectory, key, true));
         } catch (IOException | RuntimeException exception) {
@@ -148,16 +159,17 @@ final class SavepointDirectory extends SavepointStorage {
         }
     }
 
-    private DataKey storeKey(@Nullable SavepointBase base) throws IOException {
-        Path file = directory.resolve(KEY_FILE_NAME);
-        String interruptedKey = Files.exists(file) ? Files.readString(file) : null;
-        DataKey key = access.keys()
-                .selectKey(base == null ? interruptedKey : base.runs().wrappedKey());
-        String wrappedKey = key.wrappedKey();
-        if (wrappedKey != null) {
-            PrivateFiles.writeFile(file, wrappedKey);
+    private SavepointUpdate lockForCreation() throws IOException {
+        while (true) {
+            try {
+                return beginUpdate(SavepointLock.DEFAULT_TIMEOUT);
+            } catch (NoSuchFileException deletedMeanwhile) {
+                if (!isMissing()) {
+                    throw deletedMeanwhile;
+                }
+                prepareCreation();
+            }
         }
-        return key;
     }
 
     @Override
@@ -196,15 +208,31 @@ final class SavepointDirectory extends SavepointStorage {
                         .formatted(directory, file.getFileName()));
             }
         }
+        Path manifestFile = directory.resolve(SavepointManifest.FILE_NAME);
+        boolean wasComplete = Files.exists(manifestFile);
         try (var unused = SavepointLock.lockForWriting(directory, SavepointLock.DEFAULT_TIMEOUT)) {
-            PrivateFiles.deleteRecursively(directory.resolve(SavepointEraser.PENDING_DIRECTORY));
-            Files.deleteIfExists(directory.resolve(SavepointManifest.FILE_NAME));
-            for (Path file : listFiles()) {
-                Files.delete(file);
+            if (!wasComplete && Files.exists(manifestFile)) {
+                throw createConcurrentWriteFailure();
             }
+            PrivateFiles.deleteRecursively(directory.resolve(SavepointEraser.PENDING_DIRECTORY));
+            Files.deleteIfExists(manifestFile);
+            for (Path file : listFiles()) {
+                if (!file.endsWith(SavepointLock.FILE_NAME)) {
+                    Files.deleteIfExists(file);
+                }
+            }
+            // Last, because the next command can start once it is gone.
+            Files.delete(directory.resolve(SavepointLock.FILE_NAME));
         }
-        // NFS keeps an entry for the lock's file while that is open.
-        Files.delete(directory);
+        try {
+            // NFS keeps an entry for the lock's file while that is open.
+            Files.deleteIfExists(directory);
+        } catch (DirectoryNotEmptyException exception) {
+            if (Files.exists(directory.resolve(SavepointLock.FILE_NAME))) {
+                throw createConcurrentWriteFailure();
+            }
+            throw exception;
+        }
     }
 
     private List<Path> listFiles() throws IOException {
@@ -249,8 +277,8 @@ final class SavepointDirectory extends SavepointStorage {
             // An assistant may have written to a local directory with the same path.
             checkRunSizes(runs);
             PrivateFiles.forcePath(directory);
-            manifest.writeManifest(directory);
-            Files.deleteIfExists(directory.resolve(KEY_FILE_NAME));
+            manifest.writeManifest(SavepointDirectory.this);
+            Files.deleteIfExists(directory.resolve(CreationFence.KEY_FILE_NAME));
             // The manifest fences the later files of a paused assistant.
             runs.deleteOtherFiles(directory);
         }

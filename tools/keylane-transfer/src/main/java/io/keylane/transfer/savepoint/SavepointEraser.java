@@ -153,7 +153,7 @@ public final class SavepointEraser {
             }
             PrivateFiles.forcePath(ShardFile.getPath(pending, shard));
         }
-        manifest.writeManifest(pending);
+        manifest.writeManifest(new SavepointDirectory(pending, storage.access));
         movePendingFiles(directory);
         return matchedIndexes;
     }

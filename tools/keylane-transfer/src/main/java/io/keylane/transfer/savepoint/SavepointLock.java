@@ -7,10 +7,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +35,29 @@ final class SavepointLock implements Closeable {
         this.channel = channel;
     }
 
+    /** Locks again if the previous holder has deleted the lock's file, since a later command would create and lock another. */
     static SavepointLock lockForWriting(Path directory, Duration timeout) throws IOException {
+        while (true) {
+            Optional<?> fileKey = readFileKey(directory);
+            SavepointLock lock = lockFile(directory, timeout);
+            if (fileKey.isPresent() && fileKey.equals(readFileKey(directory))) {
+                return lock;
+            }
+            lock.close();
+        }
+    }
+
+    private static Optional<?> readFileKey(Path directory) {
+        Path file = directory.resolve(FILE_NAME);
+        try {
+            return Optional.of(Objects.requireNonNullElse(
+                    Files.readAttributes(file, BasicFileAttributes.class).fileKey(), file));
+        } catch (IOException missing) {
+            return Optional.empty();
+        }
+    }
+
+    private static SavepointLock lockFile(Path directory, Duration timeout) throws IOException {
         FileChannel channel = FileChannel.open(
                 directory.resolve(FILE_NAME),
                 Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),

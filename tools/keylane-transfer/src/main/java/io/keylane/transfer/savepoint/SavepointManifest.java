@@ -1,20 +1,15 @@
 package io.keylane.transfer.savepoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
-import io.keylane.node.admin.AdminJson;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,39 +43,22 @@ public record SavepointManifest(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<OffsetFingerprint> offsetFingerprints) {
     static final String FILE_NAME = "manifest.json";
 
-    private static final int FORMAT_VERSION = 4;
-
-    private record Envelope(
-            int formatVersion, long checksum, @Nullable JsonNode savepoint) {}
-
     public static SavepointManifest readManifest(SavepointStorage storage) throws IOException {
         byte[] bytes = storage.readManifestBytes();
         if (bytes == null) {
-            throw new StartupException("%s is not a complete savepoint: it has no %s".formatted(storage, FILE_NAME));
+            throw createIncompleteFailure(storage);
         }
-        String file = storage.resolveChild(FILE_NAME).toString();
-        try {
-            return unwrapEnvelope(file, AdminJson.MAPPER.readValue(bytes, Envelope.class));
-        } catch (JacksonException exception) {
-            int lineNumber = exception.getLocation() == null
-                    ? 1
-                    : exception.getLocation().getLineNr();
-            throw new StartupException(
-                    "%s:%d: %s".formatted(file, lineNumber, exception.getOriginalMessage()), exception);
-        }
+        return ManifestEnvelope.parseManifest(bytes, storage);
     }
 
-    /** The checksum covers the stored fields, so it still matches when a later release has added others. */
-    private static SavepointManifest unwrapEnvelope(String file, @Nullable Envelope envelope) throws IOException {
-        if (envelope != null && (envelope.formatVersion < 1 || envelope.formatVersion > FORMAT_VERSION)) {
-            throw new StartupException("%s has format_version=%d, but this release reads 1 to %d"
-                    .formatted(file, envelope.formatVersion, FORMAT_VERSION));
-        } else if (envelope == null
-                || envelope.savepoint == null
-                || computeChecksum(envelope.savepoint) != envelope.checksum) {
-            throw new StartupException("%s is damaged: its checksum does not match".formatted(file));
-        }
-        return AdminJson.MAPPER.treeToValue(envelope.savepoint, SavepointManifest.class);
+    static StartupException createIncompleteFailure(SavepointStorage storage) {
+        return new StartupException("%s is not a complete savepoint: it has no %s".formatted(storage, FILE_NAME));
+    }
+
+    /** Returns null without encryption. */
+    @Nullable
+    String findWrappedKey() {
+        return runs == null ? null : runs.wrappedKey();
     }
 
     SavepointManifest withRuns(SavepointRuns newRuns, @Nullable String newPendingErasures) {
@@ -101,26 +79,11 @@ public record SavepointManifest(
                 offsetFingerprints);
     }
 
-    void writeManifest(Path directory) throws IOException {
-        PrivateFiles.writeFile(directory.resolve(FILE_NAME), formatJson());
+    void writeManifest(SavepointDirectory storage) throws IOException {
+        PrivateFiles.writeFile(storage.getPath().resolve(FILE_NAME), ManifestEnvelope.formatManifest(this, storage));
     }
 
-    String formatJson() throws IOException {
-        return AdminJson.MAPPER
-                        .writerWithDefaultPrettyPrinter()
-                        .writeValueAsString(
-                                new Envelope(FORMAT_VERSION, computeChecksum(), AdminJson.MAPPER.valueToTree(this)))
-                + "\n";
-    }
-
-    /** Covers the content rather than the text, so line endings and indentation do not matter. */
     long computeChecksum() throws IOException {
-        return computeChecksum(this);
-    }
-
-    private static long computeChecksum(Object content) throws IOException {
-        CRC32C checksum = new CRC32C();
-        checksum.update(AdminJson.MAPPER.writeValueAsBytes(content));
-        return checksum.getValue();
+        return ManifestEnvelope.computeChecksum(this);
     }
 }

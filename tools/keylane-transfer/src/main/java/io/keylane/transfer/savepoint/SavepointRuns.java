@@ -61,6 +61,14 @@ public record SavepointRuns(
         return shards.stream().flatMap(List::stream).toList();
     }
 
+    /** Returns the names in the {@link RunPool}. */
+    List<String> listObjectNames() {
+        return listRuns().stream()
+                .map(SavedRun::object)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     /** Returns none for a shard that the savepoint lacks. */
     Set<Long> listRunIds(int shard) {
         return shard < shards.size()

@@ -1,6 +1,10 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.node.StartupException;
+import io.keylane.storage.object.ObjectStoreException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -19,32 +23,54 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    /** Returns the newest complete savepoint, or null. */
-    private @Nullable SavepointStorage findNewest() throws IOException {
-        for (String name : listNames()) {
-            if (isComplete(name)) {
-                return parent.resolveChild(name);
+    /** The next savepoint, and the one whose runs it shares. */
+    public record Round(
+            String jobInstanceId,
+            SavepointStorage storage,
+            @Nullable SavepointStorage base) {}
+
+    public interface Deleter {
+        void deleteSavepoint(SavepointStorage storage) throws IOException;
+    }
+
+    /** Refuses to continue an encrypted series without a key. */
+    public Round planRound(Instant now) throws IOException {
+        List<String> names = listNames();
+        SavepointStorage base = findBase(names);
+        return new Round(jobInstanceId, selectNext(names, now), base);
+    }
+
+    /** Returns the newest savepoint with an intact manifest, if the next one can share its runs. */
+    private @Nullable SavepointStorage findBase(List<String> names) throws IOException {
+        OperatorKeys keys = parent.access.keys();
+        for (String name : names) {
+            SavepointStorage storage = parent.resolveChild(name);
+            SavepointManifest manifest = tryReadManifest(storage);
+            if (manifest == null || !manifest.jobInstanceId().equals(jobInstanceId)) {
+                continue;
+            } else if (manifest.findWrappedKey() != null && keys.isEmpty()) {
+                throw new StartupException(
+                        "%s is encrypted. Name a key with --encryption-key, or another PARENT for unencrypted savepoints"
+                                .formatted(storage));
             }
+            return keys.canShareRuns(manifest.findWrappedKey()) ? storage : null;
         }
         return null;
     }
 
-    /** Returns the savepoint whose runs the next one can share, or null. */
-    public @Nullable SavepointStorage findBase() throws IOException {
-        SavepointStorage newest = findNewest();
-        return newest != null
-                        && parent.access
-                                .keys()
-                                .canShareRuns(
-                                        SavepointBase.readBase(newest).runs().wrappedKey())
-                ? newest
-                : null;
+    /** Returns null for an interrupted savepoint or a damaged manifest. */
+    private static @Nullable SavepointManifest tryReadManifest(SavepointStorage storage) throws IOException {
+        byte[] bytes = storage.readManifestBytes();
+        try {
+            return bytes == null ? null : ManifestEnvelope.parseManifest(bytes, storage);
+        } catch (StartupException damaged) {
+            return null;
+        }
     }
 
-    /** Returns the newest savepoint if it was interrupted, or else a new one, which is the newest even if the clock was set back. */
-    public SavepointStorage selectNext(Instant now) throws IOException {
-        List<String> names = listNames();
-        if (!names.isEmpty() && !isComplete(names.get(0))) {
+    /** Returns the newest savepoint if it can be continued, or else a new one, which is the newest even if the clock was set back. */
+    private SavepointStorage selectNext(List<String> names, Instant now) throws IOException {
+        if (!names.isEmpty() && canContinue(parent.resolveChild(names.get(0)))) {
             return parent.resolveChild(names.get(0));
         }
         Instant earliest = names.isEmpty()
@@ -55,22 +81,55 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
         return parent.resolveChild(TIME_FORMAT.format(now.isAfter(earliest) ? now : earliest) + getSuffix());
     }
 
-    /** Returns the savepoints that are older than {@code keptCount} complete ones. */
-    public List<SavepointStorage> listExpired(int keptCount) throws IOException {
-        List<SavepointStorage> expired = new ArrayList<>();
-        int completeCount = 0;
-        for (String name : listNames()) {
-            if (completeCount >= keptCount) {
-                expired.add(parent.resolveChild(name));
-            } else if (isComplete(name)) {
-                completeCount++;
-            }
+    private static boolean canContinue(SavepointStorage storage) throws IOException {
+        try {
+            storage.prepareCreation();
+            return true;
+        } catch (StartupException hasManifestOrOtherFiles) {
+            return false;
         }
-        return expired;
     }
 
-    private boolean isComplete(String name) throws IOException {
-        return parent.resolveChild(name).readManifestBytes() != null;
+    /**
+     * Deletes the savepoints that are older than {@code keptCount} valid ones, once {@code round} has succeeded.
+     *
+     * @return a message for each savepoint that could not be deleted, which does not affect the others
+     */
+    public List<String> deleteExpired(Round round, int keptCount, Deleter deleter) {
+        List<String> expiredNames;
+        try {
+            expiredNames = listExpired(round, keptCount);
+        } catch (IOException | UncheckedIOException exception) {
+            return List.of("Cannot list the savepoints in %s: %s"
+                    .formatted(parent, ObjectStoreException.describeFailure(exception)));
+        }
+        List<String> failures = new ArrayList<>();
+        for (String name : expiredNames) {
+            SavepointStorage storage = parent.resolveChild(name);
+            try {
+                SavepointManifest manifest = tryReadManifest(storage);
+                if (manifest == null || manifest.jobInstanceId().equals(jobInstanceId)) {
+                    deleter.deleteSavepoint(storage);
+                }
+            } catch (IOException | UncheckedIOException | StartupException | ClusterUnavailableException exception) {
+                failures.add(
+                        "Cannot delete %s: %s".formatted(storage, ObjectStoreException.describeFailure(exception)));
+            }
+        }
+        return failures;
+    }
+
+    /** Verifies no savepoint once too few remain for any to expire. */
+    private List<String> listExpired(Round round, int keptCount) throws IOException {
+        List<String> names = listNames();
+        var verifier = new SeriesVerifier(round);
+        int missingCount = keptCount;
+        for (int index = 0; index + missingCount < names.size(); index++) {
+            if (verifier.isValid(parent.resolveChild(names.get(index))) && --missingCount == 0) {
+                return names.subList(index + 1, names.size());
+            }
+        }
+        return List.of();
     }
 
     /** Returns the newest first. */

@@ -1,12 +1,15 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.node.StartupException;
 import io.keylane.storage.savepoint.SavedRunReader;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The files or objects of one savepoint, which need not exist. {@code toString} is the address as the operator wrote it. */
@@ -20,7 +23,7 @@ public abstract sealed class SavepointStorage permits SavepointDirectory, Savepo
     /** Returns the address that is equal for all ways to name this storage on this machine. */
     public abstract SavepointAddress getCanonicalAddress() throws IOException;
 
-    /** Deletes a complete or interrupted savepoint, but no run that another one needs. */
+    /** Deletes a complete or interrupted savepoint, but no run that another one needs. It fails if another command completes it meanwhile. */
     public abstract void deleteSavepoint() throws IOException;
 
     /** Resolves no symbolic link, whose target may differ between the machines of a {@link TransferGroup}. */
@@ -29,11 +32,21 @@ public abstract sealed class SavepointStorage permits SavepointDirectory, Savepo
     /** Returns the machine or server on which the canonical address is valid. */
     abstract String getHostName() throws IOException;
 
+    /** Returns whether {@code hostName}, a result of {@link #getHostName} in another command, is this storage's. */
+    boolean isOnHost(String hostName) throws IOException {
+        return hostName.equals(getHostName());
+    }
+
     /** Returns {@link io.keylane.coordinator.admin.SavepointLocation#directoryId}. */
     abstract String readDirectoryId();
 
     /** Returns whether nothing of the savepoint remains. */
     abstract boolean isMissing() throws IOException;
+
+    /** Returns whether anything is at the savepoint's own address. */
+    boolean hasFiles() throws IOException {
+        return !isMissing();
+    }
 
     abstract List<String> listChildNames() throws IOException;
 
@@ -52,7 +65,29 @@ public abstract sealed class SavepointStorage permits SavepointDirectory, Savepo
 
     abstract SavedRunReader openRun(int shard, SavedRun run, DataKey key) throws IOException;
 
+    /** Reads all of a run, and fails if it is damaged. {@code progressListener} gets the size of each page. */
+    void verifyRun(int shard, SavedRun run, DataKey key, LongConsumer progressListener) throws IOException {
+        AtomicLong offset = new AtomicLong();
+        try (SavedRunReader reader = openRun(shard, run, key)) {
+            reader.readPages((page, partIndex) ->
+                    progressListener.accept(reader.getOffset() - offset.getAndSet(reader.getOffset())));
+        }
+    }
+
+    /** Returns how many runs a command verifies at once. */
+    int getReaderCount() throws IOException {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    /** Returns a value that is equal for the savepoints that share the stored bytes of a run. */
+    abstract Object readRunIdentity(int shard, SavedRun run) throws IOException;
+
     abstract void checkRunSizes(SavepointRuns runs) throws IOException;
+
+    /** Fails unless {@code runs}, which the stored manifest has, will remain as long as that manifest. */
+    void checkRunsRetained(SavepointRuns runs) throws IOException {
+        checkRunSizes(runs);
+    }
 
     /** Refuses a storage that has more than an interrupted savepoint leaves. */
     abstract void prepareCreation() throws IOException;
@@ -68,6 +103,11 @@ public abstract sealed class SavepointStorage permits SavepointDirectory, Savepo
 
     /** Refuses {@code feature} in object storage. */
     abstract Path requireDirectory(String feature);
+
+    StartupException createConcurrentWriteFailure() {
+        return new StartupException(
+                "%s was not deleted, because another command has written it meanwhile".formatted(this));
+    }
 
     DataKey unwrapKey(@Nullable String wrappedKey) {
         return access.keys().unwrapKey(wrappedKey, this);

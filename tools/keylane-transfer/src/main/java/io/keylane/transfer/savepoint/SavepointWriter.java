@@ -33,6 +33,9 @@ public final class SavepointWriter {
     /** The erasures whose deletions precede the next pin. */
     private Set<String> knownErasureIds = Set.of();
 
+    /** The only job instance that may be saved. It is null until the first pin, unless the savepoint belongs to a series. */
+    private @Nullable String jobInstanceId;
+
     /**
      * The savepoint shares the unchanged runs of that in {@code baseStorage}. Each {@link TransferAssistant} of {@code
      * workDirectory} copies some of the shards.
@@ -55,6 +58,13 @@ public final class SavepointWriter {
             base.checkEncryption();
         }
         storage.prepareCreation();
+    }
+
+    /** Returns the writer of the next savepoint of a series. */
+    public static SavepointWriter createForRound(ClusterClient client, SavepointSeries.Round round) throws IOException {
+        var writer = new SavepointWriter(client, round.storage(), round.base(), null);
+        writer.jobInstanceId = round.jobInstanceId();
+        return writer;
     }
 
     /** With a {@code portableGraph}, it stores the fingerprints of the offsets in that job's sources. */
@@ -80,6 +90,7 @@ public final class SavepointWriter {
     private SavepointManifest copyCheckpoint(
             PinnedCheckpoint pin, SavepointUpdate.Creation creation, @Nullable JobGraph portableGraph)
             throws IOException {
+        requireSameInstance(pin.jobInstanceId());
         String jobName = waitUntilPublished(pin.checkpoint());
         List<OffsetFingerprint> fingerprints =
                 portableGraph == null ? null : OffsetFingerprint.computeFingerprints(portableGraph, pin.positions());
@@ -97,7 +108,8 @@ public final class SavepointWriter {
                 base == null ? null : base.storage().getAbsoluteAddress(),
                 creation.key().wrappedKey(),
                 RunFile.COMPRESSOR_VERSION,
-                pin.eventTime().getComparisonLimit());
+                pin.eventTime().getComparisonLimit(),
+                0);
         SavepointRuns runs = copyShards(plan, creation.transfer()).toSavepointRuns(creation.key());
         return new SavepointManifest(
                 jobName,
@@ -114,6 +126,14 @@ public final class SavepointWriter {
                 pin.formerPartitionCounts(),
                 null,
                 fingerprints);
+    }
+
+    private void requireSameInstance(String pinnedInstanceId) {
+        if (jobInstanceId != null && !jobInstanceId.equals(pinnedInstanceId)) {
+            throw new StartupException("%s is incomplete, because job_instance_id=%s was replaced by %s meanwhile"
+                    .formatted(storage, jobInstanceId, pinnedInstanceId));
+        }
+        jobInstanceId = pinnedInstanceId;
     }
 
     /**

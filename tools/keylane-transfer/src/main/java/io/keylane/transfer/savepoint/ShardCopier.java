@@ -5,6 +5,7 @@ import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.storage.object.ObjectStoreException;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import io.keylane.transfer.session.Futures;
 import java.io.IOException;
@@ -39,6 +40,7 @@ final class ShardCopier implements SharedDownload.Downloader {
     private final AtomicLong copiedBytes;
     private final ProgressReporter progress;
     private final Set<String> unreachableNodes = ConcurrentHashMap.newKeySet();
+    private final Set<String> failedUploaders = ConcurrentHashMap.newKeySet();
     private final Map<Integer, List<SavedRun>> runsByShard = new ConcurrentSkipListMap<>();
     private final AtomicInteger formatVersion = new AtomicInteger();
 
@@ -119,22 +121,39 @@ final class ShardCopier implements SharedDownload.Downloader {
                 .<PinnedReplica>mapToObj(index ->
                         new RemoteReplica(connection, plan, getReplicaName(shard, index), shard, progressListener))
                 .toList();
+        copyFromAnyReplica(replicas, shardBytes);
+    }
+
+    /** A node whose object storage has failed comes last, because each of its failures takes all attempts of a request. */
+    private void copyFromAnyReplica(List<PinnedReplica> replicas, AtomicLong shardBytes) throws IOException {
+        int shard = replicas.get(0).getShard();
         var sources = new ShardSources(replicas, baseRuns.listRunIds(shard));
-        for (PinnedReplica replica : replicas) {
-            if (sources.isSource(replica)) {
-                PinnedReplica.RunListing listing = replica.listRuns().orElseThrow();
-                shardBytes.set(
-                        listing.runs().stream().mapToLong(RunSummary::byteCount).sum());
-                if (tryCopyShard(replica, listing)) {
+        Set<String> lastNodes = Set.copyOf(failedUploaders);
+        ObjectStoreException uploadFailure = null;
+        for (PinnedReplica replica : replicas.stream()
+                .sorted(Comparator.comparing(candidate -> lastNodes.contains(candidate.getNodeName())))
+                .toList()) {
+            try {
+                if (sources.isSource(replica) && tryCopyShard(replica, shardBytes)) {
                     return;
                 }
+            } catch (ObjectStoreException exception) {
+                uploadFailure = exception;
+                if (failedUploaders.add(replica.getNodeName())) {
+                    System.err.printf("%s. Asking another replica.%n", exception.getMessage());
+                }
             }
+        }
+        if (uploadFailure != null) {
+            throw uploadFailure;
         }
         throw new ClusterUnavailableException(
                 "No storage node served shard=%d of checkpoint %s".formatted(shard, plan.checkpoint()));
     }
 
-    private boolean tryCopyShard(PinnedReplica replica, PinnedReplica.RunListing listing) throws IOException {
+    private boolean tryCopyShard(PinnedReplica replica, AtomicLong shardBytes) throws IOException {
+        PinnedReplica.RunListing listing = replica.listRuns().orElseThrow();
+        shardBytes.set(listing.runs().stream().mapToLong(RunSummary::byteCount).sum());
         List<SavedRun> savedRuns = new ArrayList<>();
         for (RunSummary run : listing.runs()) {
             SavedRun savedRun = transfer.saveRun(replica, run);

@@ -33,7 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 
-/** A command's own store, which converts between runs and entries. Not thread-safe. */
+/** A command's own store, which converts between runs and entries. No named file has its unencrypted entries. Not thread-safe. */
 final class TemporaryStore implements Closeable {
     static final StoreMemory MEMORY = new StoreMemory(256 << 20, 16 << 20);
     private static final String DIRECTORY_PREFIX = "keylane-savepoint-";
@@ -46,22 +46,21 @@ final class TemporaryStore implements Closeable {
     }
 
     private final Path directory;
-    private final SavepointLock lock;
     private final StateStore store;
 
     /** Deletes {@code directory} when it is closed. */
     TemporaryStore(Path directory) throws IOException {
         this.directory = directory;
         PrivateFiles.createDirectory(directory);
-        lock = SavepointLock.lockForWriting(directory, SavepointLock.DEFAULT_TIMEOUT);
-        store = StateStores.open(directory, MEMORY, new SecureRandom().nextLong(), new CompositeMeterRegistry());
+        store = StateStores.createTemporary(
+                directory, MEMORY, new SecureRandom().nextLong(), new CompositeMeterRegistry());
     }
 
     static Path createLocalDirectory() throws IOException {
         return createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
     }
 
-    /** First deletes the stores that killed commands have left in {@code parent}, because they hold unencrypted and erased entries. */
+    /** First deletes the stores that killed commands of release 0.4.0 have left in {@code parent}, because they hold unencrypted and erased entries. */
     static Path createDirectory(Path parent) throws IOException {
         for (Path earlier : TransferGroup.listFiles(parent, DIRECTORY_PREFIX)) {
             if (Files.isDirectory(earlier, LinkOption.NOFOLLOW_LINKS)
@@ -139,7 +138,7 @@ final class TemporaryStore implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (lock) {
+        try {
             store.close();
         } finally {
             PrivateFiles.deleteRecursively(directory);

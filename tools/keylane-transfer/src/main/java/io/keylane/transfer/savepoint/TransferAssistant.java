@@ -70,8 +70,13 @@ public final class TransferAssistant {
         Path directory = Path.of(plan.address());
         var storage = new SavepointDirectory(directory, savepointAccess);
         if (plan.isRestore()) {
-            SavepointRuns runs = Objects.requireNonNull(
-                    SavepointManifest.readManifest(storage).runs());
+            SavepointManifest manifest = SavepointManifest.readManifest(storage);
+            if (manifest.computeChecksum() != plan.manifestChecksum()) {
+                throw new StartupException(
+                        "This machine has another savepoint at %s than the one that is being restored"
+                                .formatted(directory));
+            }
+            SavepointRuns runs = Objects.requireNonNull(manifest.runs());
             new RestoreScheduler(access, plan, new RunSource(storage, runs), group, copiedBytes)
                     .restoreShards(() -> group.readPlan().map(TransferPlan::placement));
             return;

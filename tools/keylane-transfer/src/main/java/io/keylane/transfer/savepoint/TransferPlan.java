@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param address the savepoint's absolute address, which is the same on all machines, as is {@code baseAddress}
  * @param wrappedKey see {@link DataKey}
  * @param expiryLimit the comparison of replicas omits the entries that are expired at it
+ * @param manifestChecksum identifies the savepoint of a restore, since another machine may have another one at {@code address}
  */
 record TransferPlan(
         boolean isRestore,
@@ -21,4 +22,5 @@ record TransferPlan(
         @Nullable String baseAddress,
         @Nullable String wrappedKey,
         String compressorVersion,
-        long expiryLimit) {}
+        long expiryLimit,
+        long manifestChecksum) {}

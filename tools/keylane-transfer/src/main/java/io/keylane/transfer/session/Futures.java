@@ -25,7 +25,9 @@ public final class Futures {
         for (Task task : tasks) {
             executor.execute(() -> {
                 try {
-                    task.run();
+                    if (!outcome.isDone()) {
+                        task.run();
+                    }
                 } catch (IOException | RuntimeException | Error failure) {
                     outcome.completeExceptionally(failure);
                 }

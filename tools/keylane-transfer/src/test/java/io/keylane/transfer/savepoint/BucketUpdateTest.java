@@ -11,12 +11,15 @@ import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.format.Entries;
 import io.keylane.s3server.LocalS3Server;
 import io.keylane.storage.object.ObjectName;
+import io.keylane.storage.object.ObjectStore;
+import io.keylane.storage.object.ObjectStore.MultipartUpload;
 import io.keylane.storage.object.ObjectStoreAccess;
 import io.keylane.storage.object.ObjectStoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,11 +65,11 @@ class BucketUpdateTest {
     @Test
     void keepsSharedRunWhenBaseIsDeletedDuringIncrement() throws IOException {
         SavepointManifest manifest = createSavepoint(first);
-        SavepointUpdate update =
-                second.beginCreation(SavepointBase.readBase(first)).update();
+        SavepointUpdate.Creation creation = second.beginCreation(SavepointBase.readBase(first));
+        creation.transfer().shareBaseRuns();
 
         first.deleteSavepoint();
-        update.commitManifest(manifest);
+        creation.update().commitManifest(manifest);
 
         verifyOnlySavepoint(second);
     }
@@ -93,6 +96,64 @@ class BucketUpdateTest {
 
         assertThatThrownBy(() -> update.commitManifest(manifest)).isInstanceOf(SavepointUpdate.ConflictException.class);
         assertThat(server.listFiles("")).isEmpty();
+    }
+
+    @Test
+    void repeatsManifestWriteAfterConcurrentRequestResponse() throws IOException {
+        createSavepoint(first);
+        SavepointUpdate update = first.beginUpdate(Duration.ZERO);
+        SavepointManifest manifest = writeRuns(update);
+        AtomicInteger writeCount = new AtomicInteger();
+        server.setHook((key, isWrite) -> {
+            if (isWrite && key.endsWith(SavepointManifest.FILE_NAME) && writeCount.incrementAndGet() == 1) {
+                throw LocalS3Server.createError(409, "ConditionalRequestConflict");
+            }
+        });
+
+        update.commitManifest(manifest);
+
+        verifyOnlySavepoint(first);
+    }
+
+    @Test
+    void completesUploadThatServerHasForgottenOnlyIfObjectExists() throws IOException {
+        ObjectStore store = first.getStore();
+        MultipartUpload upload = store.startUpload(first.getPrefix().resolveChild("object"));
+        List<String> tags = List.of(store.uploadPart(upload, 1, List.of(new byte[1])));
+        store.abortUpload(upload);
+
+        assertThatThrownBy(() -> store.completeUpload(upload, tags)).hasMessageContaining("status=404");
+        store.writeObject(upload.name(), List.of(new byte[1]));
+        store.completeUpload(upload, tags);
+    }
+
+    @Test
+    void referencesNoRunOfBaseBeforeIncrementIsRegistered() throws IOException {
+        createSavepoint(first);
+        second.beginCreation(SavepointBase.readBase(first)).close();
+
+        first.deleteSavepoint();
+
+        assertThat(server.listFiles(RunPool.DIRECTORY_NAME)).isEmpty();
+    }
+
+    @Test
+    void deletesOnlyExpectedVersion() throws IOException {
+        createSavepoint(first);
+
+        first.getStore().deleteVersion(first.getManifestName(), "\"0123456789abcdef0123456789abcdef\"");
+
+        verifyOnlySavepoint(first);
+    }
+
+    @Test
+    void recognizesOtherNameOfSameServer() throws IOException {
+        assertThat(first.isOnHost(first.getHostName().replace("127.0.0.1", "localhost")))
+                .isTrue();
+        assertThat(first.isOnHost(first.getHostName().replace("127.0.0.1", "127.0.0.2")))
+                .isFalse();
+        assertThat(first.isOnHost("localhost:1")).isFalse();
+        assertThat(first.isOnHost("Amazon S3")).isFalse();
     }
 
     private void verifyOnlySavepoint(SavepointBucket storage) throws IOException {

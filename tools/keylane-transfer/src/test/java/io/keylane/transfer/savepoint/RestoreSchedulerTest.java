@@ -1,6 +1,7 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
@@ -50,6 +51,18 @@ class RestoreSchedulerTest {
         assertThat(isCompleteAfter(1, false, true, true)).isFalse();
 
         assertThat(isCompleteAfter(25, false, true, true)).isTrue();
+    }
+
+    @Test
+    void failsOnlyWhenNoReplicaCanReadObjectStorage() {
+        scheduler.handleReadFailure("storage-0", "Connection refused");
+        assertThat(isCompleteAfter(25, false, false, false)).isFalse();
+        assertThat(listOfferedNodes()).containsExactly(1, 2);
+
+        scheduler.handleReadFailure("storage-1", "damaged");
+        scheduler.handleReadFailure("storage-2", "damaged");
+        assertThatThrownBy(() -> isCompleteAfter(1, false, false, false)).hasMessageContaining("storage-2: damaged");
+        assertThat(isCompleteAfter(1, true, true, true)).isTrue();
     }
 
     private boolean isCompleteAfter(int seconds, boolean... isRestoredByNode) {

@@ -4,14 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.keylane.api.Job;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.keylane.api.JobGraph;
-import io.keylane.api.connector.PartitionOffset;
-import io.keylane.api.connector.Source;
-import io.keylane.api.connector.SourceReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
-import io.keylane.api.window.Windows;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.StateCatalog;
@@ -39,6 +35,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,32 +46,7 @@ class SavepointEraserTest {
     private static final CheckpointId CHECKPOINT = new CheckpointId(1, 1);
     private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
 
-    private static final class CountJob implements Job, Source<String> {
-        @Override
-        public String getName() {
-            return "job";
-        }
-
-        @Override
-        public void defineGraph(JobGraph graph, List<String> arguments) {
-            graph.readFrom("input", this)
-                    .keyBy(key -> key, Serializers.STRING, Serializers.STRING)
-                    .window(Windows.createTumbling(Duration.ofSeconds(1)), String::length)
-                    .countRecords("counts");
-        }
-
-        @Override
-        public List<PartitionOffset> discoverPartitions() {
-            return List.of();
-        }
-
-        @Override
-        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
-            throw new UnsupportedOperationException();
-        }
-    }
-
-    private final JobGraph graph = JobGraph.buildGraph(new CountJob(), List.of());
+    private final JobGraph graph = TestSavepoints.GRAPH;
 
     private List<StateSchema> schemas = StateSchema.describeGraph(graph);
 
@@ -128,7 +101,7 @@ class SavepointEraserTest {
                         null,
                         null,
                         null)
-                .writeManifest(directory);
+                .writeManifest(new SavepointDirectory(directory, SavepointAccess.LOCAL));
     }
 
     @Test
@@ -206,6 +179,21 @@ class SavepointEraserTest {
         assertThat(SavepointManifest.readManifest(openStorage()).pendingErasures())
                 .isNull();
         assertThat(eraseKeys(KEYS, LOCK_TIMEOUT)).containsExactly(KEYS.indexOf("kept"));
+    }
+
+    @Test
+    void opensSavepointWhosePendingErasuresExceedDefaultStringLimit() throws IOException {
+        List<String> keys = Stream.concat(
+                        Stream.of("a"), IntStream.range(0, 700_000).mapToObj(Integer::toString))
+                .toList();
+
+        SavepointEraser.eraseKeys(openStorage(), TestSavepoints.createErasure(keys), true, LOCK_TIMEOUT);
+
+        assertThat(SavepointManifest.readManifest(openStorage())
+                        .pendingErasures()
+                        .length())
+                .isGreaterThan(StreamReadConstraints.DEFAULT_MAX_STRING_LEN);
+        assertThat(TestSavepoints.restoreKeys(openStorage())).containsExactlyInAnyOrder("b", "c", "kept");
     }
 
     @Test

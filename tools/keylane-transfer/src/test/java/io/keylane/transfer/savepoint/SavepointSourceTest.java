@@ -71,7 +71,7 @@ class SavepointSourceTest {
                         null,
                         null,
                         null)
-                .writeManifest(directory);
+                .writeManifest(new SavepointDirectory(directory, SavepointAccess.LOCAL));
     }
 
     private void verifySavepoint() throws IOException {
@@ -128,7 +128,7 @@ class SavepointSourceTest {
         Files.writeString(file, text.replace("\"epoch\" : 7", "\"epoch\" : 8"));
         assertThatThrownBy(this::verifySavepoint).hasMessageContaining("checksum");
         Files.writeString(file, text.replace("\"epoch\" : 7", "\"epoch\" 7"));
-        assertThatThrownBy(this::verifySavepoint).hasMessageStartingWith(file + ":9: ");
+        assertThatThrownBy(this::verifySavepoint).hasMessageStartingWith(file + ":10: ");
         Files.delete(file);
         assertThatThrownBy(this::verifySavepoint).hasMessageContaining("not a complete savepoint");
     }

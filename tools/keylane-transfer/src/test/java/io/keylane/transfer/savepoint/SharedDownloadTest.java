@@ -38,7 +38,8 @@ class SharedDownloadTest {
                         null,
                         null,
                         RunFile.COMPRESSOR_VERSION,
-                        Long.MIN_VALUE));
+                        Long.MIN_VALUE,
+                        0));
     }
 
     private static DownloadedShards claimShards(SharedDownload.Claims claims, int endShard) throws IOException {

@@ -20,8 +20,23 @@ class TemporaryStoreTest {
             TemporaryStore.createDirectory(parent);
 
             assertThat(killed).doesNotExist();
-            assertThat(running).isNotEmptyDirectory();
+            assertThat(running).exists();
         }
         assertThat(running).doesNotExist();
+    }
+
+    @Test
+    void keepsEntriesInNoFileThatOutlivesItsProcess(@TempDir Path parent) throws IOException {
+        var storage =
+                new SavepointDirectory(parent.resolve("savepoint"), TestSavepoints.createEncryptedAccess(parent, 1));
+        SavepointRuns runs = TestSavepoints.createSavepoint(storage, null, TestSavepoints.createRun("key"))
+                .runs();
+        Path directory = TemporaryStore.createDirectory(parent);
+
+        try (var store = new TemporaryStore(directory)) {
+            store.loadShard(new RunSource(storage, runs), 0);
+
+            assertThat(directory).isEmptyDirectory();
+        }
     }
 }

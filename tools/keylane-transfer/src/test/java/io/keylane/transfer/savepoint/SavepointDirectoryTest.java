@@ -1,0 +1,101 @@
+package io.keylane.transfer.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.node.PrivateFiles;
+import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
+import io.keylane.transfer.session.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Overlaps commands on one directory. */
+class SavepointDirectoryTest {
+    private static final TestRun RUN = TestSavepoints.createRun("key");
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesAssistantOfCommandWithOtherDataKey(boolean wasEncrypted) throws IOException {
+        Path path = directory.resolve("savepoint");
+        var killed = new SavepointDirectory(
+                path, wasEncrypted ? TestSavepoints.createEncryptedAccess(directory, 1) : SavepointAccess.LOCAL);
+        var repeated = new SavepointDirectory(path, TestSavepoints.createEncryptedAccess(directory, 2));
+        long runId = RUN.summary().runId();
+        Path file = RunFile.getPath(path, 0, runId);
+        SavepointUpdate.Creation killedCreation = killed.beginCreation(null);
+        killedCreation.close();
+
+        try (RunFileWriter paused = RunFileWriter.createFenced(file, runId, killedCreation.key(), null);
+                SavepointUpdate.Creation creation = repeated.beginCreation(null)) {
+            SavepointManifest manifest =
+                    TestSavepoints.saveRuns(repeated, creation, TestSavepoints.INSTANCE_ID, 1, List.of(RUN));
+            paused.appendPage(RUN.page());
+            assertThatThrownBy(paused::finishFile).isInstanceOf(NoSuchFileException.class);
+            assertThatThrownBy(() -> RunFileWriter.createFenced(file, runId, killedCreation.key(), null))
+                    .isInstanceOf(NoSuchFileException.class);
+            creation.update().commitManifest(manifest);
+        }
+
+        assertThat(TestSavepoints.restoreKeys(repeated)).containsExactly("key");
+    }
+
+    @Test
+    void keepsSavepointThatIsCompletedWhileDeletionWaits() throws IOException {
+        var storage = new SavepointDirectory(directory.resolve("savepoint"), SavepointAccess.LOCAL);
+        FutureTask<?> deletion;
+        try (SavepointUpdate.Creation creation = storage.beginCreation(null)) {
+            deletion = startBlockedTask(storage::deleteSavepoint);
+            creation.update()
+                    .commitManifest(
+                            TestSavepoints.saveRuns(storage, creation, TestSavepoints.INSTANCE_ID, 1, List.of(RUN)));
+        }
+
+        assertThatThrownBy(() -> Futures.getResult(deletion)).hasMessageContaining("was not deleted");
+        assertThat(TestSavepoints.restoreKeys(storage)).containsExactly("key");
+    }
+
+    @Test
+    void createsSavepointAfterDeletionThatItHasWaitedFor() throws IOException {
+        var storage =
+                new SavepointDirectory(Files.createDirectory(directory.resolve("savepoint")), SavepointAccess.LOCAL);
+        FutureTask<?> creation;
+        try (var unused = SavepointLock.lockForWriting(storage.getPath(), Duration.ZERO)) {
+            creation = startBlockedTask(() -> {
+                try (var locked = storage.beginCreation(null)) {
+                    assertThatThrownBy(() -> SavepointLock.lockForWriting(storage.getPath(), Duration.ZERO))
+                            .hasMessageStartingWith("Another command has used");
+                    assertThat(locked.key()).isEqualTo(DataKey.NONE);
+                }
+            });
+            PrivateFiles.deleteRecursively(storage.getPath());
+        }
+
+        Futures.getResult(creation);
+    }
+
+    /** Returns once {@code task} waits for a lock. */
+    private static FutureTask<?> startBlockedTask(Futures.Task task) {
+        var future = new FutureTask<>(() -> {
+            task.run();
+            return true;
+        });
+        Thread thread = new Thread(future);
+        thread.start();
+        while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+        return future;
+    }
+}
