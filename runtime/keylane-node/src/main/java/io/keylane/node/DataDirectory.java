@@ -27,9 +27,9 @@ final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String LOCK_FILE = "node.lock";
     /** Grows with any format in the directory, so that an earlier release refuses it before it changes a file. */
-    private static final String FORMAT_VERSION = "3";
+    private static final String FORMAT_VERSION = "4";
 
-    private static final List<String> FORMER_FORMAT_VERSIONS = List.of("1", "2");
+    private static final List<String> FORMER_FORMAT_VERSIONS = List.of("1", "2", "3");
     private static final String VERSION_PROPERTY = "format-version";
     private static final String ORIGIN_PROPERTY = "first-format-version";
     private static final String CHECKSUM_PREFIX = "crc32c=";

@@ -324,7 +324,7 @@ class NodeProcessTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void raisesFormatVersionOfDirectoryOfEarlierRelease(int version) throws IOException {
         startNode().close();
         Path dataFile = Files.writeString(directory.resolve("data/log"), "entries");
@@ -348,7 +348,7 @@ class NodeProcessTest {
         for (String name : DataDirectory.IDENTITY_COPIES) {
             assertThat(directory.resolve("data").resolve(name))
                     .content()
-                    .contains("format-version=3\n")
+                    .contains("format-version=4\n")
                     .matches(text -> text.contains("first-format-version=1\n") == (version == 1));
         }
     }
