@@ -3,6 +3,7 @@ package io.keylane.protocol.message;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.tagged.FieldNumber;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages with which replicas copy immutable runs: to share the work of merges, and to repair or move a
@@ -45,11 +46,18 @@ public sealed interface RunMessage extends Message {
      *
      * @param reclaimedExpiry the run's entries that are expired at this watermark count as deleted
      * @param contentHash runs with the same one have the same entries and tombstones, whichever store wrote them
+     * @param idleSince no segment after it through {@code end} has an entry; null stands for {@code end}
      */
-    record RunSummary(long runId, CheckpointId end, long byteCount, long reclaimedExpiry, long contentHash) {
+    record RunSummary(
+            long runId,
+            CheckpointId end,
+            long byteCount,
+            long reclaimedExpiry,
+            long contentHash,
+            @Nullable CheckpointId idleSince) {
         /** Describes a run that is known to equal only its copies. */
         public RunSummary(long runId, CheckpointId end, long byteCount, long reclaimedExpiry) {
-            this(runId, end, byteCount, reclaimedExpiry, runId);
+            this(runId, end, byteCount, reclaimedExpiry, runId, null);
         }
     }
 

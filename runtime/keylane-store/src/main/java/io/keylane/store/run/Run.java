@@ -39,9 +39,9 @@ public final class Run {
     boolean isPlanned;
 
     /** The lock of the store guards this, and the manifest records it. */
-    private CheckpointId endCheckpoint = CheckpointId.INITIAL;
+    private RunBoundary boundary = RunBoundary.INITIAL;
 
-    /** No entry is newer, whereas flushes without entries and purges advance {@code endCheckpoint}. */
+    /** No entry is newer, whereas flushes without entries and purges advance {@code boundary}. */
     private volatile CheckpointId firstEndCheckpoint = CheckpointId.INITIAL;
 
     /** Changes hold the lock of the store, and the manifest records it. */
@@ -160,13 +160,17 @@ public final class Run {
 
     /** Returns the checkpoint that this run and the older ones of its shard represent together. */
     public CheckpointId getEndCheckpoint() {
-        return endCheckpoint;
+        return boundary.end();
     }
 
-    public void setEndCheckpoint(CheckpointId checkpoint) {
-        endCheckpoint = checkpoint;
+    public RunBoundary getBoundary() {
+        return boundary;
+    }
+
+    public void setBoundary(RunBoundary newBoundary) {
+        boundary = newBoundary;
         if (firstEndCheckpoint.equals(CheckpointId.INITIAL)) {
-            firstEndCheckpoint = checkpoint;
+            firstEndCheckpoint = newBoundary.end();
         }
     }
 

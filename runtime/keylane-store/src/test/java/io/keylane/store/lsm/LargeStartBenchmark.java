@@ -14,6 +14,7 @@ import io.keylane.store.disk.RangeBatch;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.lsm.core.Manifest;
 import io.keylane.store.lsm.core.MemoryBudget;
+import io.keylane.store.run.RunBoundary;
 import io.keylane.store.run.RunReference;
 import io.keylane.store.run.SyntheticRun;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,7 +69,9 @@ final class LargeStartBenchmark implements StoreDisk {
                 RunReference run = addRun(new SyntheticRun(
                         dataBytes, megabytes * 1_000_000, budget.planLayout(2L << 40, megabytes * 1_000_000)));
                 runs.add(new Manifest.RunEntry(
-                        run, new CheckpointId(1, runMegabytes.length - runs.size()), Long.MIN_VALUE));
+                        run,
+                        RunBoundary.createAt(new CheckpointId(1, runMegabytes.length - runs.size())),
+                        Long.MIN_VALUE));
             }
             shards.add(new Manifest.ShardEntry(
                     shard, StoreFixtures.createPosition(runMegabytes.length), false, false, false, runs));

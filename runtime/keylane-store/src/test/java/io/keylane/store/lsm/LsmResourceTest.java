@@ -53,10 +53,11 @@ class LsmResourceTest {
     }
 
     /** Inserts 1,000 new keys, about 50 KB. */
-    private void insertKeys(int epoch, long expiry) {
+    /** Applies the next epoch, with the keys that {@code suffix} selects. */
+    private void insertKeys(int suffix, long expiry) {
         Segment segment = new Segment();
-        IntStream.range(0, 1000).forEach(index -> segment.put(index + "-" + epoch, VALUE, expiry));
-        store.applySegment(0, createPosition(epoch), segment.encode());
+        IntStream.range(0, 1000).forEach(index -> segment.put(index + "-" + suffix, VALUE, expiry));
+        store.applySegment(0, createPosition(store.getPosition(0).checkpoint().epoch() + 1), segment.encode());
     }
 
     @Test

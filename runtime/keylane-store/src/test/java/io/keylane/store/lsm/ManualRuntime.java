@@ -14,8 +14,17 @@ import java.util.function.BooleanSupplier;
 /** Runs a store's background tasks only during a wait, in virtual time. */
 final class ManualRuntime implements StoreRuntime, StoreRuntime.Scheduler {
     private final List<BackgroundTask> tasks = new ArrayList<>();
-    private final SplittableRandom random = new SplittableRandom(1);
+    private final SplittableRandom random;
     private long nowNanos;
+
+    ManualRuntime() {
+        this(1);
+    }
+
+    /** Stores that exchange runs need different seeds, from which their run ids come. */
+    ManualRuntime(long seed) {
+        random = new SplittableRandom(seed);
+    }
 
     @Override
     public void addTask(BackgroundTask task) {

@@ -1,6 +1,5 @@
 package io.keylane.store.lsm.compaction;
 
-import io.keylane.protocol.CheckpointId;
 import io.keylane.store.BackgroundTask;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.lsm.compaction.CompactionPolicy.Choice;
@@ -10,6 +9,7 @@ import io.keylane.store.lsm.core.Shard;
 import io.keylane.store.lsm.core.StoreContext;
 import io.keylane.store.lsm.core.StoreLock;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunBoundary;
 import io.keylane.store.run.RunStatistics;
 import java.time.Duration;
 import java.util.Arrays;
@@ -398,9 +398,9 @@ public final class Compactor {
             if (!merge.shard().isDeleted) {
                 List<Run> inputs = merge.inputs();
                 removePurgedBoundaries(merge);
-                CheckpointId end = inputs.get(0).getEndCheckpoint();
+                RunBoundary boundary = inputs.get(0).getBoundary();
                 if (output != null) {
-                    output.setEndCheckpoint(end);
+                    output.setBoundary(boundary);
                     output.raiseReclaimedExpiry(inputs.get(0).getReclaimedExpiry());
                     if (merge.purpose() == Purpose.RELOCATION) {
                         output.markRelocated();
@@ -408,8 +408,9 @@ public final class Compactor {
                 }
                 merge.shard().view = merge.shard().view.replaceRuns(inputs, output);
                 // The merge may have taken only some runs of an import.
-                merge.shard().moveBoundary(inputs.get(inputs.size() - 1).getEndCheckpoint(), end);
+                merge.shard().moveBoundary(inputs.get(inputs.size() - 1).getEndCheckpoint(), boundary);
                 merge.shard().extendNewestRun();
+                merge.shard().checkBoundaries();
                 getState(merge.shard()).purgeCount +=
                         merge.isPurge() && merge.hidingRuns().isEmpty() ? 1 : 0;
                 committer.recordChange(inputs);
@@ -426,9 +427,9 @@ public final class Compactor {
     /** Purged runs represent a checkpoint only together: on another replica's older runs, they would revive deleted keys. */
     private static void removePurgedBoundaries(Merge merge) {
         if (!merge.hidingRuns().isEmpty()) {
-            CheckpointId end = merge.hidingRuns().get(0).getEndCheckpoint();
-            merge.hidingRuns().forEach(run -> run.setEndCheckpoint(end));
-            merge.inputs().forEach(run -> run.setEndCheckpoint(end));
+            RunBoundary boundary = merge.hidingRuns().get(0).getBoundary();
+            merge.hidingRuns().forEach(run -> run.setBoundary(boundary));
+            merge.inputs().forEach(run -> run.setBoundary(boundary));
         }
     }
 

@@ -21,7 +21,7 @@ final class MergeBarrier {
         long newerBytes = 0;
         long olderBytes = 0;
         for (Run run : runs) {
-            if (run.getEndCheckpoint().epoch() > barrierEpoch) {
+            if (run.getBoundary().idleSince().epoch() > barrierEpoch) {
                 newerCount++;
                 newerBytes += run.getStatistics().dataBytes();
             } else {

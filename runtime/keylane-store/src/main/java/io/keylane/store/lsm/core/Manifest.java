@@ -9,6 +9,7 @@ import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.Extent;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunBoundary;
 import io.keylane.store.run.RunReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,18 +21,21 @@ import java.util.Optional;
  * <pre>
  * magic, format version (4 bytes each), hash seed (8 bytes), shard count, shards, import count, imports, checksum
  * shard: id, attempt, epoch, watermark, flags (1 byte), run count, runs
- * run:   directory address, directory length, salt, attempt and epoch of its end, reclaimed expiry time
+ * run:   directory address, directory length, salt, attempt and epoch of its end, reclaimed expiry time,
+ *        attempt and epoch since which the shard was idle
  * import: shard id, run count, runs, part count; with parts: run id, directory length, parts
  * part:  distance from the previous part's address, length
  * </pre>
  *
- * Version 5 differs only in the format of its runs. Version 4 has no flags and no reclaimed expiry times, and version 3 no imports either.
+ * Version 6 lacks the last two fields of a run, and its ends may be false, so all runs of a shard get the shard's position.
+ * Version 5 differs from it only in the format of its runs. Version 4 has no flags and no reclaimed expiry times, and version 3 no imports either.
  */
 public record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> imports) {
     private static final int MAGIC = 0x4b4c534d;
-    private static final int FORMAT_VERSION = 6;
+    private static final int FORMAT_VERSION = 7;
     private static final int MIN_FORMAT_VERSION = 3;
     private static final int MIN_FLAGS_VERSION = 5;
+    private static final int MIN_BOUNDARY_VERSION = 7;
     private static final int DIVERGENT_FLAG = 1;
     private static final int UNOPENED_RUN_FLAG = 2;
     private static final int UNVERIFIED_FLAG = 4;
@@ -47,9 +51,9 @@ public record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry>
             boolean hasUnopenedRun,
             List<RunEntry> runs) {}
 
-    public record RunEntry(RunReference reference, CheckpointId endCheckpoint, long reclaimedExpiry) {
+    public record RunEntry(RunReference reference, RunBoundary boundary, long reclaimedExpiry) {
         public RunEntry(Run run) {
-            this(run.getReference(), run.getEndCheckpoint(), run.getReclaimedExpiry());
+            this(run.getReference(), run.getBoundary(), run.getReclaimedExpiry());
         }
     }
 
@@ -92,19 +96,32 @@ public record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry>
             writer.writeVarLong(run.address());
             writer.writeVarLong(run.directoryBytes());
             writer.writeInt(run.salt());
-            writer.writeVarLong(entry.endCheckpoint().attempt());
-            writer.writeVarLong(entry.endCheckpoint().epoch());
+            writeCheckpoint(writer, entry.boundary().end());
             writer.writeLong(entry.reclaimedExpiry());
+            writeCheckpoint(writer, entry.boundary().idleSince());
         }
     }
 
-    private static List<RunEntry> readRuns(ByteReader reader, int version) {
+    private static void writeCheckpoint(ByteWriter writer, CheckpointId checkpoint) {
+        writer.writeVarLong(checkpoint.attempt());
+        writer.writeVarLong(checkpoint.epoch());
+    }
+
+    private static CheckpointId readCheckpoint(ByteReader reader) {
+        return new CheckpointId(reader.readVarInt(), reader.readVarLong());
+    }
+
+    /** All runs together represent {@code checkpoint}. */
+    private static List<RunEntry> readRuns(ByteReader reader, int version, CheckpointId checkpoint) {
         List<RunEntry> runs = new ArrayList<>();
         for (int runCount = reader.readVarInt(); runCount > 0; runCount--) {
-            runs.add(new RunEntry(
-                    new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()),
-                    new CheckpointId(reader.readVarInt(), reader.readVarLong()),
-                    version < MIN_FLAGS_VERSION ? Long.MIN_VALUE : reader.readLong()));
+            RunReference reference = new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt());
+            CheckpointId end = readCheckpoint(reader);
+            long reclaimedExpiry = version < MIN_FLAGS_VERSION ? Long.MIN_VALUE : reader.readLong();
+            RunBoundary boundary = version < MIN_BOUNDARY_VERSION
+                    ? RunBoundary.createAt(checkpoint)
+                    : new RunBoundary(readCheckpoint(reader), end);
+            runs.add(new RunEntry(reference, boundary, reclaimedExpiry));
         }
         return runs;
     }
@@ -171,13 +188,14 @@ public record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry>
                     (flags & DIVERGENT_FLAG) != 0,
                     (flags & UNVERIFIED_FLAG) != 0,
                     (flags & UNOPENED_RUN_FLAG) != 0,
-                    readRuns(reader, version)));
+                    readRuns(reader, version, position.checkpoint())));
         }
         List<ImportEntry> imports = new ArrayList<>();
         for (int importCount = version == MIN_FORMAT_VERSION ? 0 : reader.readVarInt();
                 importCount > 0;
                 importCount--) {
-            imports.add(new ImportEntry(reader.readVarLong(), readRuns(reader, version), readPartialRun(reader)));
+            imports.add(new ImportEntry(
+                    reader.readVarLong(), readRuns(reader, version, CheckpointId.INITIAL), readPartialRun(reader)));
         }
         return new Manifest(hashSeed, shards, imports);
     }

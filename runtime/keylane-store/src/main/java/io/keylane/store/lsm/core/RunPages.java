@@ -6,6 +6,7 @@ import io.keylane.protocol.message.RunMessage.Availability;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunBoundary;
 import io.keylane.store.run.RunCopy;
 import io.keylane.store.run.RunParts;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class RunPages {
     /** Returns the registered run of a complete {@code copy}. */
     public static Run finishCopy(StoreContext context, RunCopy copy, CheckpointId end) {
         Run run = copy.finishRun();
-        run.setEndCheckpoint(end);
+        run.setBoundary(RunBoundary.createAt(end));
         context.runs().registerRun(run);
         return run;
     }

@@ -6,6 +6,10 @@ import io.keylane.store.StoreException;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.LookupDemand;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunBoundary;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,11 @@ public final class Shard {
 
     /** The position that the runs alone represent. */
     public ShardPosition flushedPosition = ShardPosition.INITIAL;
+
+    /** No segment after this checkpoint has an entry, through {@code position} or {@code flushedPosition}. */
+    public CheckpointId idleSince = CheckpointId.INITIAL;
+
+    public CheckpointId flushedIdleSince = CheckpointId.INITIAL;
 
     /** The position at which the active memtable starts. */
     public ShardPosition sealedPosition = ShardPosition.INITIAL;
@@ -98,6 +107,18 @@ public final class Shard {
         position = runPosition;
         sealedPosition = runPosition;
         flushedPosition = runPosition;
+        idleSince = runs.length == 0
+                ? runPosition.checkpoint()
+                : runs[0].getBoundary().idleSince();
+        flushedIdleSince = idleSince;
+    }
+
+    /** The first position counts as a change, because entries may have been applied without one. */
+    public void advancePosition(ShardPosition newPosition, boolean hasEntries) {
+        if (hasEntries || position.equals(ShardPosition.INITIAL)) {
+            idleSince = newPosition.checkpoint();
+        }
+        position = newPosition;
     }
 
     public void raiseReclaimedExpiry(long expiry) {
@@ -132,19 +153,30 @@ public final class Shard {
     public void extendNewestRun() {
         Run[] runs = view.runs();
         if (runs.length > 0 && !isDeleted) {
-            moveBoundary(runs[0].getEndCheckpoint(), flushedPosition.checkpoint());
+            moveBoundary(runs[0].getEndCheckpoint(), new RunBoundary(flushedIdleSince, flushedPosition.checkpoint()));
         }
     }
 
     /**
-     * Makes all runs that end at {@code oldEnd} end at {@code newEnd}. Runs with the same end represent that checkpoint
+     * Makes all runs that end at {@code oldEnd} end at {@code boundary}. Runs with the same end represent that checkpoint
      * only together, so none of them may keep it when another gives it up.
      */
-    public void moveBoundary(CheckpointId oldEnd, CheckpointId newEnd) {
+    public void moveBoundary(CheckpointId oldEnd, RunBoundary boundary) {
         for (Run run : view.runs()) {
             if (run.getEndCheckpoint().equals(oldEnd)) {
-                run.setEndCheckpoint(newEnd);
+                run.setBoundary(boundary);
             }
+        }
+    }
+
+    /** Follows each installation of runs, and stops the store before a manifest records boundaries that are out of order. */
+    public void checkBoundaries() {
+        List<CheckpointId> ends =
+                Arrays.stream(view.runs()).map(Run::getEndCheckpoint).toList();
+        if (!isDeleted
+                && !ends.equals(ends.stream().sorted(Comparator.reverseOrder()).toList())) {
+            throw new IllegalStateException(
+                    "The runs of shard=%d must be newest first, but have ends=%s".formatted(id, ends));
         }
     }
 }

@@ -65,7 +65,7 @@ public final class StoreLoader {
 
     static Run openRun(StoreContext context, Manifest.RunEntry entry) {
         Run run = Run.openRun(context.file(), context.indexes(), entry.reference());
-        run.setEndCheckpoint(entry.endCheckpoint());
+        run.setBoundary(entry.boundary());
         run.raiseReclaimedExpiry(entry.reclaimedExpiry());
         context.runs().registerRun(run);
         return run;

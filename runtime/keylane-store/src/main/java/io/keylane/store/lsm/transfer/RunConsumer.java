@@ -311,7 +311,9 @@ public final class RunConsumer {
             }
             context.requestMetadata(shard, run);
             run.raiseReclaimedExpiry(getReclaimedExpiry(replacedRuns));
+            run.setBoundary(replacedRuns.get(0).getBoundary());
             shard.view = shard.view.replaceRuns(replacedRuns, run);
+            shard.checkBoundaries();
             committer.recordChange(replacedRuns);
             compactor.addCandidate(shard);
             return true;

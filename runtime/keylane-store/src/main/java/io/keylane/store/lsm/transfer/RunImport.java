@@ -11,12 +11,15 @@ import io.keylane.store.lsm.core.ImportedRuns;
 import io.keylane.store.lsm.core.Shard;
 import io.keylane.store.lsm.core.StoreContext;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunBoundary;
 import io.keylane.store.run.RunParts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,14 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The import of one snapshot: the shard's own runs up to the last boundary that it shares with the snapshot, and copies of
- * the snapshot's later runs. The monitor of {@code copies} guards the mutable state, and is taken before the lock.
+ * the snapshot's later runs, which the shard may already have. The monitor of {@code copies} guards the mutable state, and
+ * is taken before the lock.
  */
 public final class RunImport implements ShardImport {
     /**
-     * Merges and flushes may move the end that a run itself records. The later runs may lack the tombstones of
+     * Merges and flushes may move the boundary that a run itself records. The later runs may lack the tombstones of
      * entries that are expired at {@code reclaimedExpiry}.
      */
-    private record BaseRun(Run run, CheckpointId end, long reclaimedExpiry) {}
+    private record BaseRun(Run run, RunBoundary boundary, long reclaimedExpiry) {}
 
     private final StoreContext context;
     private final Committer committer;
@@ -43,6 +47,10 @@ public final class RunImport implements ShardImport {
     private final List<BaseRun> baseRuns = new ArrayList<>();
 
     private final List<RunSummary> laterRuns;
+
+    /** The later runs of which the shard has a copy, by run id. The import holds a reference to each. */
+    private final Map<Long, Run> reusedRuns = new LinkedHashMap<>();
+
     private @Nullable RunRewrite rewrite;
     private boolean isClosed;
     private volatile boolean isUnverified;
@@ -61,42 +69,49 @@ public final class RunImport implements ShardImport {
         this.position = position;
         this.copies = copies;
         Shard shard = context.shards().findShard(shardId);
-        Run[] ownRuns = shard == null || shard.corruption != null ? new Run[0] : shard.view.runs();
-        int sharedCount = runs.size();
-        while (sharedCount > 0 && findEquivalentRun(ownRuns, runs, sharedCount - 1) < 0) {
-            sharedCount--;
-        }
+        List<Run> ownRuns = shard == null || shard.corruption != null ? List.of() : List.of(shard.view.runs());
+        int sharedCount = shard == null || shard.isUnverified ? 0 : addBaseRuns(ownRuns, runs);
         laterRuns = runs.subList(sharedCount, runs.size());
-        int newestIndex = sharedCount == 0 ? ownRuns.length : findEquivalentRun(ownRuns, runs, sharedCount - 1);
-        for (int index = ownRuns.length - 1; index >= newestIndex; index--) {
-            Run run = ownRuns[index];
-            run.addReference();
-            RunSummary lastShared = runs.get(sharedCount - 1);
-            baseRuns.add(new BaseRun(
-                    run,
-                    index == newestIndex ? lastShared.end() : run.getEndCheckpoint(),
-                    lastShared.reclaimedExpiry()));
+        for (Run run : ownRuns.subList(0, ownRuns.size() - baseRuns.size())) {
+            long runId = RunParts.getRunId(run);
+            if (laterRuns.stream()
+                    .anyMatch(later -> later.runId() == runId && later.contentHash() == run.getContentHash())) {
+                run.addReference();
+                reusedRuns.put(runId, run);
+            }
         }
     }
 
-    /**
-     * Returns the index from which on {@code ownRuns} represent the same state as {@code runs} through {@code lastIndex},
-     * or -1. Copies of one run qualify with different ends, which flushes without entries give them.
-     */
-    private static int findEquivalentRun(Run[] ownRuns, List<RunSummary> runs, int lastIndex) {
-        RunSummary last = runs.get(lastIndex);
-        // Runs with the same end represent it only together.
-        if (lastIndex + 1 < runs.size() && runs.get(lastIndex + 1).end().equals(last.end())) {
-            return -1;
-        }
-        for (int index = 0; index < ownRuns.length; index++) {
-            CheckpointId end = ownRuns[index].getEndCheckpoint();
-            if ((index == 0 || ownRuns[index - 1].getEndCheckpoint().isAfter(end))
-                    && (end.equals(last.end()) || RunParts.getRunId(ownRuns[index]) == last.runId())) {
-                return index;
+    /** Keeps {@code ownRuns} up to the last boundary that they share with {@code runs}, and returns how many of those they replace. */
+    private int addBaseRuns(List<Run> ownRuns, List<RunSummary> runs) {
+        for (int count = runs.size(); count > 0; count--) {
+            RunSummary last = runs.get(count - 1);
+            // Runs with the same end represent it only together, here and among the own runs, which are newest first.
+            if (count < runs.size() && runs.get(count).end().equals(last.end())) {
+                continue;
+            }
+            RunBoundary boundary = getBoundary(last);
+            for (Run run : ownRuns) {
+                boolean isAtBoundary = run.getBoundary().overlapsBoundary(boundary);
+                if (isAtBoundary || !baseRuns.isEmpty()) {
+                    run.addReference();
+                    baseRuns.add(
+                            0, new BaseRun(run, isAtBoundary ? boundary : run.getBoundary(), last.reclaimedExpiry()));
+                }
+            }
+            if (!baseRuns.isEmpty()) {
+                return count;
             }
         }
-        return -1;
+        return 0;
+    }
+
+    private static RunBoundary getBoundary(RunSummary run) {
+        return new RunBoundary(Objects.requireNonNullElse(run.idleSince(), run.end()), run.end());
+    }
+
+    private @Nullable Run findLaterRun(long runId) {
+        return reusedRuns.containsKey(runId) ? reusedRuns.get(runId) : copies.findRun(runId);
     }
 
     @Override
@@ -108,7 +123,7 @@ public final class RunImport implements ShardImport {
     public CheckpointId getBaseCheckpoint() {
         return baseRuns.isEmpty()
                 ? CheckpointId.INITIAL
-                : baseRuns.get(baseRuns.size() - 1).end();
+                : baseRuns.get(baseRuns.size() - 1).boundary().end();
     }
 
     /** Precedes all other calls, for an import without base runs. */
@@ -122,8 +137,11 @@ public final class RunImport implements ShardImport {
         return position;
     }
 
-    Set<Long> listLaterRunIds() {
-        return laterRuns.stream().map(RunSummary::runId).collect(Collectors.toSet());
+    Set<Long> listCopiedRunIds() {
+        return laterRuns.stream()
+                .map(RunSummary::runId)
+                .filter(runId -> !reusedRuns.containsKey(runId))
+                .collect(Collectors.toSet());
     }
 
     ImportedRuns getCopies() {
@@ -177,7 +195,7 @@ public final class RunImport implements ShardImport {
     private List<RunQuery> listMissingParts() {
         return laterRuns.stream()
                 .map(RunSummary::runId)
-                .filter(runId -> !isClosed && copies.findRun(runId) == null)
+                .filter(runId -> !isClosed && findLaterRun(runId) == null)
                 .map(runId -> RunQuery.createForParts(shardId, runId, copies.getNextPartIndex(runId)))
                 .sorted(Comparator.comparing(query -> query.partIndex() == 0))
                 .toList();
@@ -212,9 +230,12 @@ public final class RunImport implements ShardImport {
     /** Ends the import, and returns its references to the shard's runs, which the caller must release. */
     List<Run> closeImport() {
         isClosed = true;
-        return rewrite != null
-                ? List.of(rewrite.takeRuns())
-                : baseRuns.stream().map(BaseRun::run).toList();
+        List<Run> runs = new ArrayList<>(reusedRuns.values());
+        baseRuns.forEach(base -> runs.add(base.run()));
+        if (rewrite != null) {
+            runs.addAll(List.of(rewrite.takeRuns()));
+        }
+        return runs;
     }
 
     /** Ends a complete import, and returns its references to all runs, newest first. The caller holds the lock. */
@@ -227,17 +248,17 @@ public final class RunImport implements ShardImport {
         return rewrite.takeRuns();
     }
 
-    /** Gives each run its end and its reclaimed expiry time, and returns them newest first. */
+    /** Gives each run its boundary and its reclaimed expiry time, and returns them newest first. */
     private Run[] listRuns() {
         ArrayDeque<Run> runs = new ArrayDeque<>();
         for (BaseRun base : baseRuns) {
-            base.run().setEndCheckpoint(base.end());
+            base.run().setBoundary(base.boundary());
             base.run().raiseReclaimedExpiry(base.reclaimedExpiry());
             runs.addFirst(base.run());
         }
         for (RunSummary summary : laterRuns) {
-            Run run = Objects.requireNonNull(copies.findRun(summary.runId()), () -> "The import lacks " + summary);
-            run.setEndCheckpoint(summary.end());
+            Run run = Objects.requireNonNull(findLaterRun(summary.runId()), () -> "The import lacks " + summary);
+            run.setBoundary(getBoundary(summary));
             run.raiseReclaimedExpiry(summary.reclaimedExpiry());
             runs.addFirst(run);
         }

@@ -70,7 +70,8 @@ public final class RunSnapshot implements ShardSnapshot {
                                 run.getEndCheckpoint(),
                                 run.getStatistics().dataBytes(),
                                 run.getReclaimedExpiry(),
-                                run.getContentHash()));
+                                run.getContentHash(),
+                                run.getBoundary().idleSince()));
             }
         }
     }

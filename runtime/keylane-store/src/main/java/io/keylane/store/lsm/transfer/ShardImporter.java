@@ -47,7 +47,7 @@ public final class ShardImporter {
             try (var unused = lock.acquire()) {
                 lock.checkRunning();
                 RunImport newImport = new RunImport(context, committer, shardId, position, runs, copies);
-                closeImport(shardId, copies, newImport.listLaterRunIds());
+                closeImport(shardId, copies, newImport.listCopiedRunIds());
                 openImports.put(shardId, newImport);
                 return newImport;
             }
@@ -66,7 +66,7 @@ public final class ShardImporter {
                 end = position.checkpoint();
             }
             restoredRuns.add(
-                    new RunSummary(run.runId(), end, run.byteCount(), run.reclaimedExpiry(), run.contentHash()));
+                    new RunSummary(run.runId(), end, run.byteCount(), run.reclaimedExpiry(), run.contentHash(), null));
         }
         RunImport restore = openImport(shardId, position, restoredRuns);
         restore.setRewrite(new RunRewrite(context, compactor, shardId, position));
@@ -128,6 +128,7 @@ public final class ShardImporter {
                 committer.recordChange(replacedShard == null ? List.of() : Arrays.asList(replacedShard.view.runs()));
                 Shard shard = context.shards().getOrCreateShard(shardId);
                 shard.setRuns(runs, runImport.getPosition());
+                shard.checkBoundaries();
                 shard.isUnverified = runImport.isUnverified();
                 compactor.addCandidate(shard);
             }

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm.write;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.lsm.compaction.CompactionPolicy;
 import io.keylane.store.lsm.core.Shard;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The sealed memtables, until runs replace them. Callers hold the {@code StoreLock}. */
 final class FlushQueue {
     /** A memtable that takes no more writes. {@code onFlushed} runs under the lock, when the shard has its run. */
-    record SealedMemtable(Shard shard, Memtable memtable, ShardPosition position, Runnable onFlushed) {
+    record SealedMemtable(
+            Shard shard, Memtable memtable, ShardPosition position, CheckpointId idleSince, Runnable onFlushed) {
         /** A shard's memtables become runs in order. */
         boolean isOldest() {
             Memtable[] memtables = shard.view.memtables();

@@ -159,7 +159,9 @@ public final class Flusher {
                         viewRun.raiseReclaimedExpiry(sealed.position().watermark()));
         shard.view = view;
         shard.flushedPosition = sealed.position();
+        shard.flushedIdleSince = sealed.idleSince();
         shard.extendNewestRun();
+        shard.checkBoundaries();
 
         sealed.onFlushed().run();
         writeBuffer.removeFlushedMemtable(sealed);

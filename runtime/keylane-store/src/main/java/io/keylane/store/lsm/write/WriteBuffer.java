@@ -89,7 +89,7 @@ public final class WriteBuffer {
     /** Waits while the budget is exceeded, so the memtables exceed it by at most one segment. */
     public void appendSegment(Shard shard, ShardPosition position, byte[] entries, ParsedSegment segment) {
         if (entries.length == 0 && changesOnlyPosition(shard, position)) {
-            shard.position = position;
+            shard.advancePosition(position, false);
             return;
         }
         while (!reserveMemory()) {
@@ -104,7 +104,7 @@ public final class WriteBuffer {
         Memtable memtable = getActiveMemtable(shard);
         long previousBytes = memtable.getMemoryBytes();
         memtable.appendSegment(entries, segment);
-        shard.position = position;
+        shard.advancePosition(position, entries.length > 0);
         long memoryBytes = memtable.getMemoryBytes();
         addActiveBytes(shard, memoryBytes - previousBytes);
         long maxShardBytes = context.budget().getMaxShardMemtableBytes();
@@ -260,7 +260,7 @@ public final class WriteBuffer {
     SealedMemtable skipMemtable(Shard shard, ShardPosition position) {
         // No flush will update the cached entries.
         shard.cacheVersion = CacheVersion.UNCACHED;
-        shard.position = position;
+        shard.advancePosition(position, true);
         return detachMemtable(shard, () -> {});
     }
 
@@ -279,7 +279,7 @@ public final class WriteBuffer {
         shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousEntryCount);
         shard.readCount = 0;
         renewCacheVersion(shard);
-        return new SealedMemtable(shard, memtable, shard.position, onFlushed);
+        return new SealedMemtable(shard, memtable, shard.position, shard.idleSince, onFlushed);
     }
 
     private void renewCacheVersion(Shard shard) {
