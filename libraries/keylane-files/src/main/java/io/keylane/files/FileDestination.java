@@ -11,18 +11,29 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** An output directory. Its subdirectory {@code .keylane} holds the progress of each output stream. */
-record FileDestination(Path directory, @Nullable RollingPolicy rollingPolicy) implements Destination {
+/**
+ * An output directory. Its subdirectory {@code .keylane} holds the progress of each output stream.
+ *
+ * @param subdirectories those of the job's sinks; an empty name is the directory itself
+ */
+record FileDestination(
+        Path directory,
+        Set<String> subdirectories,
+        @Nullable RollingPolicy rollingPolicy) implements Destination {
     private static final String PROGRESS_DIRECTORY = ".keylane";
     private static final int JOB_TAG_LENGTH = 8;
     private static final Pattern STREAM_PATTERN = Pattern.compile("([0-9a-f]{8})-([0-9]+)");
@@ -104,7 +115,37 @@ record FileDestination(Path directory, @Nullable RollingPolicy rollingPolicy) im
             throw new IllegalArgumentException("The sinks of %s must roll alike, but have %s and %s"
                     .formatted(this, rollingPolicy, other.getRollingPolicy()));
         }
-        return this;
+        Set<String> merged = new TreeSet<>(subdirectories);
+        merged.addAll(((FileDestination) other).subdirectories);
+        return new FileDestination(directory, merged, rollingPolicy);
+    }
+
+    /** The files of all subdirectories and destinations have the same names, and so have the streams in each progress directory. */
+    @Override
+    public Map<String, Object> identifyTargets() {
+        Map<String, Object> identitiesByName = new LinkedHashMap<>();
+        identitiesByName.put(
+                "the progress directory " + getProgressDirectory(),
+                List.of(identifyDirectory(directory), PROGRESS_DIRECTORY));
+        for (String subdirectory : subdirectories) {
+            identitiesByName.put(
+                    subdirectory.isEmpty()
+                            ? toString()
+                            : "the subdirectory '%s' of %s".formatted(subdirectory, directory),
+                    identifyDirectory(directory.resolve(subdirectory)));
+        }
+        return identitiesByName;
+    }
+
+    /** Unlike a real path, a file key is also equal through a bind mount. */
+    private static Object identifyDirectory(Path path) {
+        try {
+            Object fileKey =
+                    Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+            return fileKey == null ? path.toRealPath() : fileKey;
+        } catch (IOException exception) {
+            throw new ConnectorException("Cannot read the output directory %s: %s".formatted(path, exception));
+        }
     }
 
     @Override

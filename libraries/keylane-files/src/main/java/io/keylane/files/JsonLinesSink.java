@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -32,7 +33,9 @@ public final class JsonLinesSink<T> implements Sink<T> {
     private JsonLinesSink(Path directory, String subdirectory, JsonFormat<? super T> format) {
         this(
                 new FileDestination(
-                        LocalPaths.requireLocalPath(directory).toAbsolutePath().normalize(), null),
+                        LocalPaths.requireLocalPath(directory).toAbsolutePath().normalize(),
+                        Set.of(subdirectory),
+                        null),
                 subdirectory.getBytes(UTF_8),
                 format);
     }
@@ -61,7 +64,10 @@ public final class JsonLinesSink<T> implements Sink<T> {
     /** Returns a sink that writes a file per {@code targetBytes} or {@code maxDelay} instead of per checkpoint; see {@link RollingPolicy}. */
     public JsonLinesSink<T> withRolling(long targetBytes, Duration maxDelay) {
         return new JsonLinesSink<>(
-                new FileDestination(destination.directory(), new RollingPolicy(targetBytes, maxDelay)),
+                new FileDestination(
+                        destination.directory(),
+                        destination.subdirectories(),
+                        new RollingPolicy(targetBytes, maxDelay)),
                 subdirectory,
                 format);
     }

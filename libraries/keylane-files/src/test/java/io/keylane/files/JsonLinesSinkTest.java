@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -119,7 +120,7 @@ class JsonLinesSinkTest {
     void refusesTheOutputOfAnotherRunAndACorruptCommitRecord() throws IOException {
         publishNumber(openWriter(), 0);
 
-        assertThatThrownBy(() -> new FileDestination(directory, null).openStream("other", 0))
+        assertThatThrownBy(() -> new FileDestination(directory, Set.of(), null).openStream("other", 0))
                 .isInstanceOf(ConnectorException.class)
                 .hasMessageContaining("another job or an earlier run");
         try (Stream<Path> paths = Files.walk(directory)) {
@@ -135,7 +136,7 @@ class JsonLinesSinkTest {
 
     @Test
     void letsOnlyAnAcceptedSuccessorAddToTheOutput() throws IOException {
-        FileDestination destination = new FileDestination(directory, null);
+        FileDestination destination = new FileDestination(directory, Set.of(), null);
         publishNumber(openWriter(), 0);
 
         assertThat(destination.isAdmitted("successor")).isFalse();
@@ -158,7 +159,7 @@ class JsonLinesSinkTest {
             publishNumber(earlierRun, 7);
             deleteOutput();
         }
-        publishNumber(new FileDestination(directory, null).openStream("other", 0), 0);
+        publishNumber(new FileDestination(directory, Set.of(), null).openStream("other", 0), 0);
 
         assertThatThrownBy(() -> publishNumber(earlierRun, 0))
                 .isInstanceOfAny(ConnectorException.class, UncheckedIOException.class);
@@ -172,7 +173,7 @@ class JsonLinesSinkTest {
     @RepeatedTest(20)
     void letsAtMostOneOfConcurrentRunsPublish() throws IOException {
         List<StreamWriter> writers = IntStream.range(0, 3)
-                .mapToObj(index -> new FileDestination(directory, null).openStream("run-" + index, 0))
+                .mapToObj(index -> new FileDestination(directory, Set.of(), null).openStream("run-" + index, 0))
                 .toList();
         writers.stream()
                 .map(writer -> CompletableFuture.runAsync(
@@ -198,7 +199,7 @@ class JsonLinesSinkTest {
 
     @Test
     void ordersFileNamesAcrossWorkersAndRestores() throws IOException {
-        FileDestination destination = new FileDestination(directory, null);
+        FileDestination destination = new FileDestination(directory, Set.of(), null);
         int number = 0;
         for (String job : List.of("a", "b", "c", "d")) {
             if (number > 0) {
@@ -249,7 +250,7 @@ class JsonLinesSinkTest {
 
     @Test
     void findsOutputOfAnyJobWithoutProgress() throws IOException {
-        var destination = new FileDestination(directory, null);
+        var destination = new FileDestination(directory, Set.of(), null);
         publishNumber(openWriter(), 0);
         assertThat(destination.mayHaveUntrackedOutput("other")).isFalse();
 
@@ -273,12 +274,12 @@ class JsonLinesSinkTest {
     void findsUntrackedOutputOnlyInFilesWithJobTag(String name, boolean isUntracked) throws IOException {
         Files.createFile(Files.createDirectory(directory.resolve("first")).resolve(name));
 
-        assertThat(new FileDestination(directory, null).mayHaveUntrackedOutput(JOB_INSTANCE_ID))
+        assertThat(new FileDestination(directory, Set.of(), null).mayHaveUntrackedOutput(JOB_INSTANCE_ID))
                 .isEqualTo(isUntracked);
     }
 
     private StreamWriter openWriter() {
-        return new FileDestination(directory, null).openStream(JOB_INSTANCE_ID, 0);
+        return new FileDestination(directory, Set.of(), null).openStream(JOB_INSTANCE_ID, 0);
     }
 
     private static int readNextNumber(StreamWriter writer) {

@@ -1,6 +1,7 @@
 package io.keylane.api.connector;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +43,12 @@ public interface Destination {
     }
 
     /**
-     * Gives an instance of {@code jobName} the right to publish to the targets of the job's sinks. It precedes the output of each
-     * attempt. A destination without claims lets a job that starts on empty state repeat the output of an earlier instance.
+     * Gives an instance of {@code jobName} the right to publish to the targets of the job's sinks. Each worker calls it before its
+     * output in each attempt, so calls overlap. A destination without claims lets a job that starts on empty state repeat the output of an earlier instance.
      *
      * @param checkClaims receives the claims on the targets that the instance has yet to claim, oldest first, and throws to refuse.
-     *     A claim must not take effect unless it has received all earlier ones of that target.
+     *     A claim must not take effect unless it has received all earlier ones of that target. The instance's writers may call it
+     *     later, before they publish to a target that was replaced meanwhile.
      */
     default void claimTargets(String jobName, String jobInstanceId, Consumer<List<TargetClaim>> checkClaims) {}
 
@@ -71,6 +73,14 @@ public interface Destination {
      */
     default String getSystemId() {
         return "";
+    }
+
+    /**
+     * Returns the identity of each target that the open sinks write, by its name for messages. A job is refused if two targets of its
+     * destinations have equal identities, as two paths to one directory do. It only reads.
+     */
+    default Map<String, Object> identifyTargets() {
+        return Map.of();
     }
 
     /** Like {@link Source#describeOutage}. */

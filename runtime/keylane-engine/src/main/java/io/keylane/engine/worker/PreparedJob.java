@@ -3,7 +3,6 @@ package io.keylane.engine.worker;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.broadcast.BroadcastState;
-import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionBoundary;
@@ -12,11 +11,11 @@ import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.engine.keyed.RedactedException;
+import io.keylane.engine.output.DestinationOverlap;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -210,16 +209,7 @@ public record PreparedJob(
         for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
             write.sink().open();
         }
-        Map<String, Destination> destinationsBySystemId = new HashMap<>();
-        for (Destination destination : graph.getDestinations()) {
-            String systemId = destination.getSystemId();
-            Destination other = systemId.isEmpty() ? null : destinationsBySystemId.put(systemId, destination);
-            if (other != null) {
-                throw new ConnectorException(
-                        "The destinations %s and %s are one system, in which they would fence each other. Give their sinks the same settings"
-                                .formatted(other, destination));
-            }
-        }
+        DestinationOverlap.requireDisjointDestinations(graph.getDestinations());
     }
 
     private static String describeOperation(Operation operation) {
