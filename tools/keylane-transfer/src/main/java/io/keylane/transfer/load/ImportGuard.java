@@ -3,12 +3,9 @@ package io.keylane.transfer.load;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
-import io.keylane.api.connector.StreamSnapshot;
-import io.keylane.api.connector.StreamWriter;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.output.ClaimPolicy;
 import io.keylane.engine.output.OutputSuccession;
-import io.keylane.engine.output.StreamProgress;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
@@ -17,7 +14,6 @@ import io.keylane.transfer.state.ExportHeader;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,21 +31,29 @@ public record ImportGuard(
 
     @Override
     public void checkOutput(String instanceId, boolean isFinal) {
-        if (graph.getDestinations().isEmpty()) {
-            return;
-        }
         try {
             PreparedJob.openSinks(graph);
             OutputResponse job = replacedJob.get();
+            if (graph.getDestinations().isEmpty()) {
+                requirePublishedOutput(job, isFinal);
+                return;
+            }
             CheckpointId checkpoint = parseCheckpoint();
             String exportedId = header.jobInstanceId();
-            OutputGuard progressGuard = OutputGuard.forDestinations(graph, destination -> {
+            OutputGuard destinationGuard = OutputGuard.forDestinations(graph, destination -> {
                 OutputSuccession source = checkpoint == null || exportedId == null
                         ? null
                         : new OutputSuccession(destination, exportedId, checkpoint, 0)
                                 .withDiscardedIds(job.discardedInstanceIds());
                 return (id, isFinalCheck) -> checkProgress(destination, job, source, id, isFinalCheck);
             });
+            OutputGuard progressGuard = (id, isFinalCheck) -> {
+                destinationGuard.checkOutput(id, false);
+                requirePublishedOutput(job, isFinalCheck);
+                if (isFinalCheck) {
+                    destinationGuard.checkOutput(id, true);
+                }
+            };
             new ClaimGuard(
                             progressGuard,
                             () -> job,
@@ -82,12 +86,6 @@ public record ImportGuard(
             OutputGuard.requireExactContinuation(predecessor, instanceId, false);
         }
         boolean acceptsOutput = isFinal && (repeatsOutput || inheritsOutput(job, destination));
-        List<Long> pendingEpochs = header.toPendingOutputEpochs();
-        if (pendingEpochs != null) {
-            requirePublished(destination, Objects.requireNonNullElse(header.jobInstanceId(), ""), pendingEpochs);
-        } else if (isFinal && rewind == null) {
-            requirePublished(destination, job.instanceId(), job.pendingEpochs());
-        }
         if (isFinal && predecessor != null) {
             acceptsOutput |= predecessor.hasProgress() && destination.isAdmitted(predecessor.predecessorId());
             OutputGuard.requireExactContinuation(predecessor, instanceId, true);
@@ -174,41 +172,14 @@ public record ImportGuard(
         return positions.stream().mapToLong(SourcePosition::offset).sum();
     }
 
-    /** The coordinators learn of a publication later than the destination, and not at all after a crash. */
-    private static void requirePublished(Destination destination, String instanceId, List<Long> pendingEpochs) {
-        boolean isPublished = IntStream.range(0, pendingEpochs.size())
-                .allMatch(index -> pendingEpochs.get(index) == 0
-                        || isPublished(destination, instanceId, index, pendingEpochs.get(index)));
-        if (!isPublished) {
-            throw createUnpublishedException();
+    /** Checks the exported job or, if the header does not describe its output, the replaced one. */
+    private void requirePublishedOutput(OutputResponse job, boolean isFinal) {
+        List<Long> pendingEpochs = header.toPendingOutputEpochs();
+        if (pendingEpochs != null) {
+            new PendingOutput(Objects.requireNonNullElse(header.jobInstanceId(), ""), pendingEpochs)
+                    .requirePublished(graph.getDestinations());
+        } else if (isFinal && (!repeatsOutput || OutputGuard.findRewind(job, graph, header.toPositions()) == null)) {
+            new PendingOutput(job.instanceId(), job.pendingEpochs()).requirePublished(graph.getDestinations());
         }
-    }
-
-    private static StartupException createUnpublishedException() {
-        return new StartupException("The state includes input whose results the job has committed but may not have"
-                + " published, and the import would lose them. Start the job, stop it and export again. To give those"
-                + " results up, set \"pending_output_epochs\":[] in the header");
-    }
-
-    /** An inspection also shows the progress of a transaction that never committed. Only a writer, which fences the job's, resolves it. */
-    private static boolean isPublished(Destination destination, String instanceId, int streamIndex, long epoch) {
-        StreamSnapshot stream = destination.inspectStream(instanceId, streamIndex);
-        if (stream == null || !coversEpoch(stream.progress(), epoch)) {
-            return false;
-        }
-        try (StreamWriter writer = destination.openStream(instanceId, streamIndex)) {
-            writer.setReplayCheck(earlierProgress -> {
-                // Only the job knows whether it can replay, so the writer must not store either outcome.
-                if (!coversEpoch(earlierProgress, epoch)) {
-                    throw createUnpublishedException();
-                }
-                return false;
-            });
-            return coversEpoch(writer.readProgress(), epoch);
-        }
-    }
-
-    private static boolean coversEpoch(byte @Nullable [] progress, long epoch) {
-        return progress != null && StreamProgress.decodeProgress(progress).epoch() > epoch;
     }
 }

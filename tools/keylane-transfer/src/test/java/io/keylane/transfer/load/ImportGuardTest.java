@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.keylane.api.DataStream;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Destination;
@@ -17,6 +18,7 @@ import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.OutputResponse;
+import io.keylane.engine.output.DestinationTag;
 import io.keylane.engine.output.OutputSuccession;
 import io.keylane.engine.output.StreamProgress;
 import io.keylane.protocol.CheckpointId;
@@ -44,7 +46,7 @@ class ImportGuardTest {
     private static final String IMPORTED_ID = new UUID(0, 1).toString();
 
     private final CopyJob job = new CopyJob();
-    private final JobGraph graph = JobGraph.buildGraph(job, List.of());
+    private JobGraph graph = JobGraph.buildGraph(job, List.of());
 
     @ParameterizedTest(name = "repeatsOutput={0}")
     @ValueSource(booleans = {false, true})
@@ -55,6 +57,37 @@ class ImportGuardTest {
 
         job.progress.put("original/1", new StreamProgress(1, 40, 0).encodeProgress());
         assertThat(findRefusal(OutputResponse.NO_JOB, header, repeatsOutput)).isNull();
+    }
+
+    @ParameterizedTest(name = "isExported={0}")
+    @ValueSource(booleans = {false, true})
+    void refusesPendingOutputUnlessVersionHasEachDestination(boolean isExported) {
+        String header = isExported ? EXPORT + ",'pending_output_epochs':[40]" : OFFSETS;
+        OutputResponse replacedJob = isExported ? OutputResponse.NO_JOB : describeJob("original", 40, List.of(40L), 10);
+        var archive = new CopyJob();
+        job.progress.put("original/0", new StreamProgress(1, 41, 0, 0, new DestinationTag(0, 2)).encodeProgress());
+        archive.progress.put("original/0", new StreamProgress(1, 40, 0, 0, new DestinationTag(1, 2)).encodeProgress());
+        assertThat(findRefusal(replacedJob, header, false)).hasMessageContaining("only 1 of its 2 destinations");
+
+        graph = new JobGraph();
+        DataStream<String> input = graph.readFrom("input", job);
+        assertThat(findRefusal(replacedJob, header, false)).hasMessageContaining("no sink");
+
+        input.writeTo(job);
+        input.writeTo(archive);
+        assertThat(findRefusal(replacedJob, header, false)).hasMessageContaining("would lose them");
+        assertThat(job.progress).as("markers of the refused imports").hasSize(1);
+
+        archive.progress.put("original/0", new StreamProgress(1, 41, 0, 0, new DestinationTag(1, 2)).encodeProgress());
+        assertThat(findRefusal(replacedJob, header, false)).isNull();
+    }
+
+    @Test
+    void acceptsVersionWithoutSinksIfNoOutputIsPending() {
+        graph = new JobGraph();
+        graph.readFrom("input", job);
+
+        assertThat(findRefusal(OutputResponse.NO_JOB, PUBLISHED_EXPORT, false)).isNull();
     }
 
     @Test
