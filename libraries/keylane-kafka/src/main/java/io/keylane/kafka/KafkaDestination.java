@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +35,13 @@ final class KafkaDestination implements Destination {
     private final boolean allowsUnsafeTopics;
     private final Set<String> topics = new LinkedHashSet<>();
     private final Map<String, String> loggedSequenceProblems = new ConcurrentHashMap<>();
+
+    /** By job instance, the arguments of the last {@link #claimTargets}. Its writers claim further topics with them. */
+    private final Map<String, Claimant> claimantsByInstanceId = new ConcurrentHashMap<>();
+
     private boolean isClusterChecked;
+
+    private record Claimant(String jobName, Consumer<List<TargetClaim>> checkClaims) {}
 
     KafkaDestination(ClientProperties properties, String progressTopic, boolean allowsUnsafeTopics) {
         this.properties = properties;
@@ -91,7 +98,10 @@ final class KafkaDestination implements Destination {
     @Override
     public StreamWriter openStream(String jobInstanceId, int streamIndex, Consumer<Runnable> onCancellable) {
         var writer = new KafkaStreamWriter(
-                new StreamProducer(createConfig(jobInstanceId, streamIndex)), getClients().producerConfig);
+                new StreamProducer(
+                        createConfig(jobInstanceId, streamIndex),
+                        namesById -> claimFurtherTopics(jobInstanceId, namesById)),
+                getClients().producerConfig);
         try {
             onCancellable.accept(writer::close);
             writer.fenceProducers();
@@ -114,8 +124,19 @@ final class KafkaDestination implements Destination {
 
     @Override
     public void claimTargets(String jobName, String jobInstanceId, Consumer<List<TargetClaim>> checkClaims) {
+        claimantsByInstanceId.put(jobInstanceId, new Claimant(jobName, checkClaims));
         try (var claims = new ClaimLog(createConfig(jobInstanceId, 0), jobName)) {
-            claims.claimTopics(jobInstanceId, checkClaims);
+            claims.claimTopics(jobInstanceId, claims.describeTopics(), checkClaims);
+        }
+    }
+
+    /** A command that stores markers in the streams of another instance has no claimant, and publishes no records. */
+    private void claimFurtherTopics(String jobInstanceId, Map<Uuid, String> namesById) {
+        Claimant claimant = claimantsByInstanceId.get(jobInstanceId);
+        if (claimant != null) {
+            try (var claims = new ClaimLog(createConfig(jobInstanceId, 0), claimant.jobName)) {
+                claims.claimTopics(jobInstanceId, namesById, claimant.checkClaims);
+            }
         }
     }
 

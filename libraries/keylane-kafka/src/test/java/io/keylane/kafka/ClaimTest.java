@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
@@ -9,8 +10,13 @@ import io.keylane.api.connector.TargetClaim;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClaimTest extends BrokerFixture {
     private static final String JOB_NAME = "job/é";
@@ -108,6 +114,52 @@ class ClaimTest extends BrokerFixture {
 
         assertThat(tryClaim(JOB_NAME, "slow")).as("the next attempt").isFalse();
         assertThat(listClaimants()).containsExactly("fast");
+    }
+
+    @Test
+    void givesAllTopicsToWinnerOfRace() {
+        List<String> topics = List.of(topic, topic + "-second", topic + "-third");
+        topics.subList(1, 3).forEach(name -> broker.createTopic(name, Map.of()));
+        topics.forEach(name -> TestOutput.openSink(cluster, name));
+        var hasFastStarted = new AtomicBoolean();
+
+        // The fast instance ends after its first claim, as if its next write were delayed.
+        boolean hasSlowWon = tryClaim(JOB_NAME, "slow", () -> {
+            if (!hasFastStarted.getAndSet(true)) {
+                var checkCount = new AtomicInteger();
+                tryClaim(JOB_NAME, "fast", () -> {
+                    if (checkCount.incrementAndGet() > 1) {
+                        throw new ConnectorException("The instance is paused");
+                    }
+                });
+                assertThat(listClaimants()).hasSize(1);
+            }
+        });
+
+        assertThat(hasSlowWon).isFalse();
+        assertThat(tryClaim(JOB_NAME, "fast")).isTrue();
+        assertThat(listClaimants()).containsExactly("fast", "fast", "fast");
+    }
+
+    @ParameterizedTest(name = "isClaimedByOther={0}")
+    @ValueSource(booleans = {false, true})
+    void claimsRecreatedTopicBeforeItChangesPublishingMode(boolean isClaimedByOther) throws Exception {
+        tryClaim(JOB_NAME, "first");
+        try (StreamWriter writer = destination.openStream(topic + "first", 0)) {
+            writer.startAttempt(new byte[1]);
+            TestOutput.publishRecords(sink, writer, List.of("a"));
+            broker.recreateTopic(cluster, new NewTopic(topic, 1, (short) 1).configs(TestOutput.SEQUENCE_CONFIG));
+            if (isClaimedByOther) {
+                tryClaim(JOB_NAME, "second");
+            }
+
+            Throwable refusal = catchThrowable(() -> TestOutput.publishRecords(sink, writer, List.of("b")));
+
+            assertThat(refusal == null ? null : refusal.getClass())
+                    .isEqualTo(isClaimedByOther ? ConnectorException.class : null);
+            assertThat(listClaimants()).containsExactly(isClaimedByOther ? "second" : "first");
+        }
+        assertThat(tryClaim(JOB_NAME, "first")).as("the next attempt").isEqualTo(!isClaimedByOther);
     }
 
     private boolean tryClaim(String jobName, String instanceName) {

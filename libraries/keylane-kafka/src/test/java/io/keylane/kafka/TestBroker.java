@@ -136,12 +136,16 @@ final class TestBroker implements AutoCloseable {
 
     /** Returns once {@code cluster} has metadata of the new topic. */
     void recreateTopic(KafkaCluster cluster, String topic, int partitionCount) throws InterruptedException {
+        recreateTopic(cluster, new NewTopic(topic, partitionCount, (short) 1));
+    }
+
+    void recreateTopic(KafkaCluster cluster, NewTopic newTopic) throws InterruptedException {
+        String topic = newTopic.name();
         Uuid topicId;
         try (AdminSession session = openAdmin()) {
             session.sendRequest(admin -> admin.deleteTopics(List.of(topic)).all());
             topicId = session.sendRequest(
-                    admin -> admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
-                            .topicId(topic));
+                    admin -> admin.createTopics(List.of(newTopic)).topicId(topic));
         }
         var monitor = SharedClients.forProperties(cluster.getProperties()).monitor;
         while (monitor.getView().topics().values().stream()

@@ -6,15 +6,18 @@ import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.LogScanner;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The claims of one job name on the output topics, in partition 0 of the progress topic. A claim is valid unless another valid one
@@ -42,18 +45,23 @@ public final class ClaimLog implements AutoCloseable {
 
     /** See {@link io.keylane.api.connector.Destination#listClaims}. */
     public List<TargetClaim> listClaims() {
-        return readClaims(config.lookUpEndOffset(retries, log), claim -> true)
-                .selectClaims(describeTopics().keySet());
+        var claims = new Claims();
+        claims.readClaims(config.lookUpEndOffset(retries, log), claim -> true);
+        return claims.selectClaims(describeTopics().keySet());
     }
 
-    /** See {@link io.keylane.api.connector.Destination#claimTargets}. */
-    public void claimTopics(String instanceId, Consumer<List<TargetClaim>> checkClaims) {
-        Map<Uuid, String> unclaimed = describeTopics();
+    /**
+     * See {@link io.keylane.api.connector.Destination#claimTargets}. Each claim is read back before the next, in the order of the
+     * topic ids, so two racing instances cannot each win a topic that the other needs.
+     */
+    public void claimTopics(String instanceId, Map<Uuid, String> namesById, Consumer<List<TargetClaim>> checkClaims) {
+        var unclaimed = new TreeMap<>(namesById);
         Set<Uuid> claimedIds = config.catalog().getClaimedTopicIds(config.transactionalId());
         unclaimed.keySet().removeAll(claimedIds);
+        var claims = new Claims();
         while (!unclaimed.isEmpty()) {
             long endOffset = config.lookUpEndOffset(retries, log);
-            Claims claims = readClaims(endOffset, claim -> {
+            claims.readClaims(endOffset, claim -> {
                 if (claim.instanceId().equals(instanceId)) {
                     claimedIds.add(claim.topicId());
                     unclaimed.remove(claim.topicId());
@@ -63,12 +71,15 @@ public final class ClaimLog implements AutoCloseable {
             Set<Uuid> checkedIds = new HashSet<>(unclaimed.keySet());
             if (!claims.selectClaims(checkedIds).isEmpty()) {
                 ProgressLog.Entry progress = log.findLastEntry(retries, endOffset);
-                checkedIds.removeIf(topicId -> progress != null && isTopicWritten(progress, topicId));
+                // After a recreation, the progress can name a topic that the instance has neither claimed nor written.
+                checkedIds.removeIf(topicId -> progress != null
+                        && !claims.hasClaim(instanceId, unclaimed.get(topicId))
+                        && isTopicWritten(progress, topicId));
             }
             if (!unclaimed.isEmpty()) {
                 checkClaims.accept(claims.selectClaims(checkedIds));
-                unclaimed.forEach((topicId, topic) ->
-                        appendClaim(new ClaimRecord(jobName, topic, topicId, instanceId, endOffset)));
+                Map.Entry<Uuid, String> topic = unclaimed.firstEntry();
+                appendClaim(new ClaimRecord(jobName, topic.getValue(), topic.getKey(), instanceId, endOffset));
             }
         }
     }
@@ -92,7 +103,7 @@ public final class ClaimLog implements AutoCloseable {
     }
 
     /** Returns the names of the output topics by their current ids. */
-    private Map<Uuid, String> describeTopics() {
+    public Map<Uuid, String> describeTopics() {
         Map<Uuid, String> namesById = new LinkedHashMap<>();
         for (String name : config.topics()) {
             namesById.put(
@@ -101,36 +112,46 @@ public final class ClaimLog implements AutoCloseable {
         return namesById;
     }
 
-    /** Returns the job name's valid claims in order, up to {@code endOffset} or the first for which {@code visitor} returns false. */
-    private Claims readClaims(long endOffset, Predicate<ClaimRecord> visitor) {
-        var claims = new Claims(new ArrayList<>(), new UnclaimedOutput());
-        Map<Uuid, Long> lastOffsetsByTopicId = new LinkedHashMap<>();
-        LogScanner.scanBatches(retries, log.getPartition(), 0, endOffset, batch -> {
-            if (batch.isTransactional()) {
-                batch.forEach(claims.unclaimed::addProgress);
-                return true;
-            }
-            for (var record : batch) {
-                ClaimRecord claim = ClaimRecord.decodeRecord(record.key(), record.value());
-                if (claim == null) {
-                    continue;
+    /** The job name's valid claims below {@code nextOffset}, in order. */
+    private final class Claims {
+        private final List<ClaimRecord> stored = new ArrayList<>();
+        private final UnclaimedOutput unclaimed = new UnclaimedOutput();
+        private final Map<Uuid, Long> lastOffsetsByTopicId = new HashMap<>();
+        private long nextOffset;
+
+        /** Continues up to {@code endOffset}, or to the first claim for which {@code visitor} returns false. */
+        void readClaims(long endOffset, Predicate<ClaimRecord> visitor) {
+            LogScanner.scanBatches(retries, log.getPartition(), nextOffset, endOffset, batch -> {
+                nextOffset = batch.nextOffset();
+                if (batch.isTransactional()) {
+                    batch.forEach(unclaimed::addProgress);
+                    return true;
                 }
-                claims.unclaimed.addClaim(claim);
-                if (claim.jobName().equals(jobName)
-                        && lastOffsetsByTopicId.getOrDefault(claim.topicId(), -1L) < claim.checkedOffset()) {
-                    lastOffsetsByTopicId.put(claim.topicId(), record.offset());
-                    claims.stored.add(claim);
-                    if (!visitor.test(claim)) {
-                        return false;
+                for (var record : batch) {
+                    ClaimRecord claim = ClaimRecord.decodeRecord(record.key(), record.value());
+                    if (claim == null) {
+                        continue;
+                    }
+                    unclaimed.addClaim(claim);
+                    if (claim.jobName().equals(jobName)
+                            && lastOffsetsByTopicId.getOrDefault(claim.topicId(), -1L) < claim.checkedOffset()) {
+                        lastOffsetsByTopicId.put(claim.topicId(), record.offset());
+                        stored.add(claim);
+                        if (!visitor.test(claim)) {
+                            return false;
+                        }
                     }
                 }
-            }
-            return true;
-        });
-        return claims;
-    }
+                return true;
+            });
+        }
 
-    private record Claims(List<ClaimRecord> stored, UnclaimedOutput unclaimed) {
+        boolean hasClaim(String instanceId, @Nullable String topic) {
+            return stored.stream()
+                    .anyMatch(claim -> claim.instanceId().equals(instanceId)
+                            && claim.topic().equals(topic));
+        }
+
         List<TargetClaim> selectClaims(Set<Uuid> topicIds) {
             return Stream.concat(
                             unclaimed.listClaims(topicIds).stream(),

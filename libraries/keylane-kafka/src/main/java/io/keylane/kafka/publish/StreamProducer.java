@@ -4,15 +4,19 @@ import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.RetryLoop;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +34,12 @@ public final class StreamProducer implements AutoCloseable {
     private final StreamConfig config;
     private final ProgressLog log;
 
-    /** Its lock guards the four fields below. */
+    private final Consumer<Map<Uuid, String>> claimTopics;
+
+    /** Its lock guards the five fields below. */
     private final LockedClient data;
 
+    private final Set<Uuid> claimedTopicIds = new HashSet<>();
     private final BatchSender sequenceSender;
     private @Nullable StreamState state;
 
@@ -54,8 +61,10 @@ public final class StreamProducer implements AutoCloseable {
     private volatile boolean defersProgress;
     private volatile Predicate<byte[]> isReplayable = progress -> false;
 
-    public StreamProducer(StreamConfig config) {
+    /** {@code claimTopics} receives topic names by id before the stream first writes them, and throws unless the job may do so. */
+    public StreamProducer(StreamConfig config, Consumer<Map<Uuid, String>> claimTopics) {
         this.config = config;
+        this.claimTopics = claimTopics;
         log = new ProgressLog(config.progressTopic(), config.transactionalId());
         var failure = new AtomicReference<@Nullable RuntimeException>();
         data = new LockedClient(config.clients().openClient(), failure);
@@ -139,8 +148,9 @@ public final class StreamProducer implements AutoCloseable {
             followTopicSettings();
             RecordTarget target = createTarget();
             records.accept(target);
-            var outputsByMode = getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords).stream()
-                    .collect(Collectors.partitioningBy(PartitionOutput::usesSequences));
+            List<PartitionOutput> outputs = getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords);
+            requireClaims(outputs);
+            var outputsByMode = outputs.stream().collect(Collectors.partitioningBy(PartitionOutput::usesSequences));
             List<PartitionOutput> sequenced = outputsByMode.getOrDefault(true, List.of());
             List<PartitionOutput> transactional = outputsByMode.getOrDefault(false, List.of());
             publishWithSequences(sequenced, transactional.isEmpty());
@@ -219,6 +229,20 @@ public final class StreamProducer implements AutoCloseable {
             });
             defersProgress = !getState().isSealed();
             config.topics().forEach(createTarget()::registerTopic);
+        }
+    }
+
+    /** A topic may have been recreated since the attempt's claim, and stored output may name a topic whose sink was removed. */
+    private void requireClaims(List<PartitionOutput> outputs) {
+        Map<Uuid, String> namesById = new HashMap<>();
+        for (PartitionOutput output : outputs) {
+            if (!claimedTopicIds.contains(output.getTopicId())) {
+                namesById.put(output.getTopicId(), output.getPartition().topic());
+            }
+        }
+        if (!namesById.isEmpty()) {
+            claimTopics.accept(namesById);
+            claimedTopicIds.addAll(namesById.keySet());
         }
     }
 

@@ -1,7 +1,9 @@
 package io.keylane.engine.output;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.TargetClaim;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param discardedIds the instances of discarded imports, which never ran
  */
 public record ClaimPolicy(String jobName, List<String> acceptedIds, List<String> discardedIds) {
+    /** Returns the order in which all instances claim, so that two of them cannot each win a destination that the other needs. */
+    public static List<Destination> sortDestinations(List<Destination> destinations) {
+        return destinations.stream()
+                .sorted(Comparator.comparing(Destination::getSystemId))
+                .toList();
+    }
+
     /** Returns the instances that prevent a claim. {@code claims} are in the order of their creation. */
     public List<String> listConflictingIds(List<TargetClaim> claims) {
         return selectConflicts(claims).stream()

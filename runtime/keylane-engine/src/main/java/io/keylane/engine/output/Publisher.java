@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * <ol>
  *   <li>Open, and so fence, all streams of its share. Progress is read only afterwards, because that read may wait for
  *       the open transactions of other streams.
- *   <li>If it is the first worker, claim the job's targets for all: no checkpoint completes before each takeover has.
+ *   <li>Claim the job's targets. Each worker does so, because its takeover may publish.
  *   <li>Finish each of these streams for the parent attempt.
  *   <li>Commit a start marker to its own stream. A replaced worker that opens the stream later finds the marker and
  *       publishes nothing. The takeover is now complete.
@@ -238,8 +238,9 @@ public final class Publisher {
                 () -> Math.min(settings.maxTransactionBytes(), handle.getMaxPublicationBytes()),
                 (transaction, onVisible) -> handle.publishTransaction(transaction, unused -> onVisible.run()),
                 () -> handleParentOutputPublished(stream));
-        if (handle.getStreamIndex() == 0) {
-            handle.claimTargets(stream.destination, assignment.jobInstanceId(), claimPolicy, takeover::findRetirement);
+        if (stream.equals(streams.get(0))) {
+            // No takeover starts before this stream's progress is read, which follows the claims.
+            handle.claimTargets(destinations, assignment.jobInstanceId(), claimPolicy, takeover::findRetirement);
         }
         handle.readProgress(stream.destination, assignment.jobInstanceId(), takeover::isReplayable, stored -> {
             String conflict = takeover.findStoredConflict(stored);

@@ -4,7 +4,6 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
-import io.keylane.api.connector.TargetClaim;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.runtime.Environment;
@@ -79,23 +78,25 @@ final class StreamHandle {
 
     /** A refusal prevents all later calls. A retired instance claims nothing, because its successor's claim must remain the last. */
     void claimTargets(
-            Destination destination,
+            List<Destination> destinations,
             String jobInstanceId,
             ClaimPolicy policy,
             Function<StreamProgress, @Nullable String> findRetirement) {
-        Consumer<List<TargetClaim>> checkClaims = claims -> {
-            StreamSnapshot stream = destination.inspectStream(jobInstanceId, streamIndex);
-            String retirement =
-                    stream == null ? null : findRetirement.apply(StreamProgress.decodeProgress(stream.progress()));
-            if (retirement != null) {
-                throw new ConnectorException(retirement);
-            }
-            policy.checkStart(claims);
-        };
+        Consumer<Destination> claim =
+                destination -> destination.claimTargets(policy.jobName(), jobInstanceId, claims -> {
+                    StreamSnapshot stream = destination.inspectStream(jobInstanceId, 0);
+                    String retirement = stream == null
+                            ? null
+                            : findRetirement.apply(StreamProgress.decodeProgress(stream.progress()));
+                    if (retirement != null) {
+                        throw new ConnectorException(retirement);
+                    }
+                    policy.checkStart(claims);
+                });
         runAction(
                 blockingLoop,
                 "start",
-                () -> destination.claimTargets(policy.jobName(), jobInstanceId, checkClaims),
+                () -> ClaimPolicy.sortDestinations(destinations).forEach(claim),
                 () -> {});
     }
 

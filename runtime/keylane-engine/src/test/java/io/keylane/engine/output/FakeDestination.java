@@ -26,6 +26,7 @@ public final class FakeDestination implements Destination {
     public boolean hasUntrackedOutput;
     final List<TargetClaim> claims = new ArrayList<>();
     int claimCount;
+    String systemId = "";
 
     @Nullable
     RollingPolicy rollingPolicy;
@@ -97,6 +98,11 @@ public final class FakeDestination implements Destination {
     public void claimTargets(String jobName, String jobInstanceId, Consumer<List<TargetClaim>> checkClaims) {
         checkClaims.accept(claims);
         claimCount++;
+    }
+
+    @Override
+    public String getSystemId() {
+        return systemId;
     }
 
     /** All jobs share their streams, but the record of a continuation is separate. */

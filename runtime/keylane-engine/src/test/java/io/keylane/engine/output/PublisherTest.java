@@ -289,6 +289,30 @@ class PublisherTest {
     }
 
     @Test
+    void republishesNoStreamToTargetOfOtherInstance() {
+        List<Publisher> publishers = startFirstAttempt();
+        IntStream.range(0, STREAM_COUNT).forEach(index -> addEpoch(publishers.get(index), index, 1, 1, 1));
+        destination.claims.add(new TargetClaim("topic 'scores'", "other"));
+
+        startWithDestinations(2, new CheckpointId(1, 1), 0, destination);
+
+        assertThat(destination.getAllRecords()).isEmpty();
+        assertThat(failures).hasSize(STREAM_COUNT).allMatch(Failure::isFatal);
+    }
+
+    @Test
+    void claimsNoLaterDestinationAfterItHasLostOne() {
+        var later = new FakeDestination();
+        later.systemId = "b";
+        destination.systemId = "a";
+        destination.claims.add(new TargetClaim("topic 'scores'", "other"));
+
+        startWithDestinations(1, CheckpointId.INITIAL, 0, later, destination);
+
+        assertThat(later.claimCount).isZero();
+    }
+
+    @Test
     void cutsPublicationsAndTakeoversAtWritersLimit() {
         destination.maxPublicationBytes = 1;
         Publisher publisher = startFirstAttempt().get(0);

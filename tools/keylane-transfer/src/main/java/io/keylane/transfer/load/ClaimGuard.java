@@ -41,7 +41,8 @@ public record ClaimGuard(
             // The final check of progressGuard blocks the predecessor, so a refusal must precede it.
             graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
             progressGuard.checkOutput(instanceId, true);
-            graph.getDestinations().forEach(destination -> destination.claimTargets(jobName, instanceId, checkClaims));
+            ClaimPolicy.sortDestinations(graph.getDestinations())
+                    .forEach(destination -> destination.claimTargets(jobName, instanceId, checkClaims));
         } else {
             progressGuard.checkOutput(instanceId, false);
             graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
