@@ -39,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,16 +51,7 @@ public final class ExportFiles implements ImportSource {
     private static final int THREAD_COUNT = Math.min(32, Runtime.getRuntime().availableProcessors());
 
     private record ParsedChunk(
-            ShardEntries entries,
-            Path file,
-            long offset,
-            String position,
-            int inputBytes,
-            long entryCount,
-            long skippedCount) {}
-
-    /** The lines of one file. Those of removed states are skipped. */
-    public record EntryCounts(long entryCount, long skippedCount) {}
+            ShardEntries entries, Path file, long offset, String position, int inputBytes, long[] hashes) {}
 
     private record HeaderFile(Path path, ExportHeader header) {}
 
@@ -72,15 +64,13 @@ public final class ExportFiles implements ImportSource {
     private final BitSet omittedStateIds;
     private final StateCatalog catalog;
     private final List<StateFormat> formats;
+    private final ExpectedEntries expectedEntries;
     private final ExecutorService parsers = Executors.newFixedThreadPool(THREAD_COUNT);
     private final ArrayDeque<Future<ParsedChunk>> pendingChunks = new ArrayDeque<>();
     private LineChunks chunks;
     private long[] keyGroupWatermarks = {};
-    private long entryCount;
-    private long skippedCount;
-
-    /** The number of entries that have been read from {@link #headerPath}, including skipped ones. */
-    private long headerFileEntryCount;
+    private EntryCounts totalCounts = EntryCounts.EMPTY;
+    private EntryCounts headerFileCounts = EntryCounts.EMPTY;
 
     /** Each of {@code paths} is a file, or a directory whose files are read in the order of their names. */
     public ExportFiles(List<Path> paths, JobGraph graph, ImportOptions options) throws IOException {
@@ -104,6 +94,8 @@ public final class ExportFiles implements ImportSource {
                         ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph))),
                 System.currentTimeMillis());
         formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
+        expectedEntries = new ExpectedEntries(
+                Objects.requireNonNullElse(header.entryCount(), 0L), header.findEntryChecksum(formats));
 
         var imported = new ImportedWatermarks(header, graph, options.maxWatermark());
         if (!header.isEarlyExport()) {
@@ -124,7 +116,8 @@ public final class ExportFiles implements ImportSource {
 
     /** Describes what has been read, also by an earlier command that this one continues. */
     public String describeCounts() {
-        return "%d entries".formatted(entryCount)
+        long skippedCount = totalCounts.skippedCount();
+        return "%d entries".formatted(totalCounts.entryCount())
                 + (skippedCount == 0 ? "" : ", without %d of removed states".formatted(skippedCount));
     }
 
@@ -166,18 +159,16 @@ public final class ExportFiles implements ImportSource {
         chunks.close();
         chunks = new LineChunks(files);
         keyGroupWatermarks = getWatermarks(keyGroupCount);
-        entryCount = 0;
-        skippedCount = 0;
-        headerFileEntryCount = 0;
+        totalCounts = EntryCounts.EMPTY;
+        headerFileCounts = EntryCounts.EMPTY;
         String prefix = getProgressPrefix();
         if (!progress.startsWith(prefix)) {
             return progress.isEmpty();
         }
-        String[] fields = progress.substring(prefix.length()).split(" ", 4);
-        entryCount = Long.parseLong(fields[0]);
-        skippedCount = Long.parseLong(fields[1]);
-        headerFileEntryCount = Long.parseLong(fields[2]);
-        return chunks.seekPosition(fields[3]);
+        String[] fields = progress.substring(prefix.length()).split(" ", 3);
+        totalCounts = EntryCounts.parseCounts(fields[0]);
+        headerFileCounts = EntryCounts.parseCounts(fields[1]);
+        return chunks.seekPosition(fields[2]);
     }
 
     @Override
@@ -190,22 +181,21 @@ public final class ExportFiles implements ImportSource {
             entries.addEntries(parsed.entries());
             position = parsed.position();
             inputBytes += parsed.inputBytes();
-            entryCount += parsed.entryCount();
-            skippedCount += parsed.skippedCount();
+            totalCounts = totalCounts.addCounts(expectedEntries.addLines(EntryCounts.EMPTY, parsed.hashes()));
             if (parsed.file().equals(headerPath)) {
                 // A file that is passed twice counts once.
-                headerFileEntryCount =
-                        (parsed.offset() == 0 ? 0 : headerFileEntryCount) + parsed.entryCount() + parsed.skippedCount();
+                headerFileCounts = expectedEntries.addLines(
+                        parsed.offset() == 0 ? EntryCounts.EMPTY : headerFileCounts, parsed.hashes());
             }
         }
         if (!submitChunks()) {
-            checkEntryCount();
+            expectedEntries.checkCounts(totalCounts, headerFileCounts, headerPath);
         }
         return position == null
                 ? null
                 : new Batch(
                         entries,
-                        getProgressPrefix() + entryCount + " " + skippedCount + " " + headerFileEntryCount + " "
+                        getProgressPrefix() + totalCounts.formatCounts() + " " + headerFileCounts.formatCounts() + " "
                                 + position,
                         (double) chunks.getReadBytes() / totalBytes,
                         inputBytes);
@@ -225,13 +215,12 @@ public final class ExportFiles implements ImportSource {
     /** Passes the entries and the size of each chunk of one file to {@code visitor}. Thread-safe. It requires {@link #getKeyGroupCount}. */
     public EntryCounts parseFile(int index, ObjIntConsumer<ShardEntries> visitor) throws IOException {
         EntryParser parser = createParser(getWatermarks(getKeyGroupCount()));
-        var counts = new EntryCounts(0, 0);
+        EntryCounts counts = EntryCounts.EMPTY;
         try (var fileChunks = new LineChunks(List.of(files.get(index)))) {
             for (LineChunks.Chunk chunk = fileChunks.readChunk(); chunk != null; chunk = fileChunks.readChunk()) {
                 ParsedChunk parsed = parseChunk(chunk, parser);
                 visitor.accept(parsed.entries(), parsed.inputBytes());
-                counts = new EntryCounts(
-                        counts.entryCount + parsed.entryCount(), counts.skippedCount + parsed.skippedCount());
+                counts = expectedEntries.addLines(counts, parsed.hashes());
             }
         }
         return counts;
@@ -239,30 +228,14 @@ public final class ExportFiles implements ImportSource {
 
     /** Takes the result of {@link #parseFile} for each file, and refuses truncated input. */
     public void setEntryCounts(List<EntryCounts> countsByFile) {
-        entryCount = countsByFile.stream().mapToLong(EntryCounts::entryCount).sum();
-        skippedCount =
-                countsByFile.stream().mapToLong(EntryCounts::skippedCount).sum();
-        EntryCounts headerFileCounts = countsByFile.get(files.indexOf(headerPath));
-        headerFileEntryCount = headerFileCounts.entryCount + headerFileCounts.skippedCount;
-        checkEntryCount();
+        totalCounts = countsByFile.stream().reduce(EntryCounts.EMPTY, EntryCounts::addCounts);
+        expectedEntries.checkCounts(totalCounts, countsByFile.get(files.indexOf(headerPath)), headerPath);
     }
 
     @Override
     public void close() throws IOException {
         parsers.shutdownNow();
         chunks.close();
-    }
-
-    /** Further entries are accepted only if the header's file is complete, because they could hide a truncation. */
-    private void checkEntryCount() {
-        long expectedCount = Objects.requireNonNullElse(header.entryCount(), 0L);
-        long totalCount = entryCount + skippedCount;
-        if (headerFileEntryCount < expectedCount && totalCount != expectedCount) {
-            throw new StartupException(
-                    ("The input has %d entries, of which %d are in %s, but its header states entry_count=%d, so a file is truncated or missing."
-                                    + " If you removed entries on purpose, or added some to a split export, remove entry_count from the header")
-                            .formatted(totalCount, headerFileEntryCount, headerPath, expectedCount));
-        }
     }
 
     /** Another header, job version or lowering gives the same lines another meaning. */
@@ -291,8 +264,7 @@ public final class ExportFiles implements ImportSource {
     private ParsedChunk parseChunk(LineChunks.Chunk chunk, EntryParser parser) throws IOException {
         ShardEntries entries = new ShardEntries();
         JsonLine line = new JsonLine(chunk.bytes(), chunk.length());
-        long parsedCount = 0;
-        long removedCount = 0;
+        LongStream.Builder hashes = LongStream.builder();
         try {
             while (line.readNextLine()) {
                 ExportHeader lineHeader = line.findHeader();
@@ -301,17 +273,20 @@ public final class ExportFiles implements ImportSource {
                         throw new IllegalArgumentException(
                                 "this header differs from the first one, so the files are not of one checkpoint");
                     }
-                } else if (parser.parseEntry(line, entries)) {
-                    parsedCount++;
                 } else {
-                    removedCount++;
+                    hashes.add(parser.parseEntry(line, entries));
                 }
             }
         } catch (IllegalArgumentException exception) {
             throw chunk.describeFailure(line.getStart(), String.valueOf(exception.getMessage()));
         }
         return new ParsedChunk(
-                entries, chunk.file(), chunk.offset(), chunk.position(), chunk.length(), parsedCount, removedCount);
+                entries,
+                chunk.file(),
+                chunk.offset(),
+                chunk.position(),
+                chunk.length(),
+                hashes.build().toArray());
     }
 
     private static HeaderFile findHeader(List<Path> files) throws IOException {

@@ -3,6 +3,7 @@ package io.keylane.transfer.savepoint;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.transfer.load.EntryCounts;
 import io.keylane.transfer.load.ExportFiles;
 import io.keylane.transfer.load.StateSource;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 
 /** The files of an import as runs, which any number of processes have converted, and which are loaded as those of a savepoint. */
 public final class ConvertedImport {
-    private record ConvertedFile(ExportFiles.EntryCounts counts, DownloadedShards runs) {}
+    private record ConvertedFile(EntryCounts counts, DownloadedShards runs) {}
 
     private ConvertedImport() {}
 
@@ -70,7 +71,7 @@ public final class ConvertedImport {
             ExportFiles files, int index, TemporaryStore store, Path workDirectory, LongConsumer progressListener)
             throws IOException {
         Set<Integer> shards = new TreeSet<>();
-        ExportFiles.EntryCounts counts = files.parseFile(index, (entries, inputBytes) -> {
+        EntryCounts counts = files.parseFile(index, (entries, inputBytes) -> {
             Map<Integer, byte[]> entriesByShard = entries.takeEntries();
             entriesByShard.forEach(store::addEntries);
             shards.addAll(entriesByShard.keySet());

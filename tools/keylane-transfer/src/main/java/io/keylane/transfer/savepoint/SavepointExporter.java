@@ -43,10 +43,10 @@ public record SavepointExporter(SavepointStorage storage, JobGraph graph, Path o
             int[] range = parseRange(Objects.requireNonNullElse(keyGroups, "0-" + (keyGroupCount - 1)), keyGroupCount);
             var source = new RunSource(storage, runs);
             var format = new KeyGroupExport(describeCheckpoint(manifest), graph, savepoint.listErasedKeys());
-            String savepointId = Long.toHexString(manifest.computeChecksum());
-            claimDirectory(MARKER_PREFIX + savepointId);
+            String exportId = Long.toHexString(manifest.computeChecksum()) + "-" + format.computeFormatId();
+            claimDirectory(MARKER_PREFIX + exportId);
             var parts = new SharedParts<>(
-                    outputDirectory, Collections.nCopies(keyGroupCount, savepointId), KeyGroupExport.Summary.class);
+                    outputDirectory, Collections.nCopies(keyGroupCount, exportId), KeyGroupExport.Summary.class);
             parts.completeParts(range[0], range[1] + 1, (shard, store, progressListener) -> {
                 store.loadShard(source, shard);
                 return writeKeyGroup(
@@ -85,7 +85,8 @@ public record SavepointExporter(SavepointStorage storage, JobGraph graph, Path o
         }
         if (!TransferGroup.listFiles(outputDirectory, MARKER_PREFIX).equals(List.of(marker))) {
             throw new StartupException(
-                    "--output-directory=%s must be new or empty, or have an export of this savepoint since its last erasure"
+                    ("--output-directory=%s must be new or empty, or have an export of this savepoint since its last erasure,"
+                                    + " by this release and a job version with the same formats")
                             .formatted(outputDirectory));
         }
     }

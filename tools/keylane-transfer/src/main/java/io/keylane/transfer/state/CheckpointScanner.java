@@ -81,8 +81,8 @@ public final class CheckpointScanner {
         }
     }
 
-    long countEntries(List<ShardRange> ranges) throws IOException {
-        return scanRanges("Counting the entries of", ranges, entry -> {});
+    long countEntries(List<ShardRange> ranges, EntryVisitor visitor) throws IOException {
+        return scanRanges("Counting the entries of", ranges, visitor);
     }
 
     /** Visits the entries that belong to keys, and returns their number. */

@@ -52,13 +52,13 @@ public final class EntryParser {
     }
 
     /**
-     * Adds the entry of {@code line}. Returns false if it belongs to a state that the exported job had removed.
+     * Adds the entry of {@code line}, and returns its hash, or {@link EntryChecksum#NO_HASH} if it belongs to a state that the exported job had removed.
      *
      * @throws IllegalArgumentException with the cause, but no key or value
      */
-    public boolean parseEntry(JsonLine line, ShardEntries entries) {
+    public long parseEntry(JsonLine line, ShardEntries entries) {
         if (line.hasField(Field.IS_REMOVED) && line.readBoolean(Field.IS_REMOVED)) {
-            return false;
+            return EntryChecksum.NO_HASH;
         }
         boolean isTimer = line.hasField(Field.TIMER) || line.hasField(Field.PROCESSING_TIMER);
         StateFormat format = findFormat(line.readString(Field.OPERATOR), isTimer ? null : line.readString(Field.STATE));
@@ -80,7 +80,7 @@ public final class EntryParser {
             Entries.writeCell(
                     writer, valueWriter.getArray(), 0, valueWriter.getSize(), TaggedExpiry.encodeUntaggedField(expiry));
         }
-        return true;
+        return EntryChecksum.hashEntry(StorageKeys.decodeKey(keyWriter.toByteArray()));
     }
 
     private long getWatermark(StateFormat format, int keyGroup) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formatVersion absent in version 1
  * @param entryCount the least number of entries that an import requires; absent after a filter
+ * @param entryChecksum see {@link EntryChecksum}; it applies only with {@code entryCount}
  * @param keyGroupWatermarks present only if the watermarks differ
  * @param expiryLimit see {@link EventTimeState}
  * @param watermarkChecksum see {@link WatermarkChecksum}
@@ -44,6 +45,7 @@ public record ExportHeader(
         @Nullable Integer formatVersion,
         @Nullable String checkpoint,
         @Nullable Long entryCount,
+        @Nullable String entryChecksum,
         @Nullable List<@Nullable Offset> sourceOffsets,
         @Nullable Integer keyGroupCount,
         @Nullable Long minWatermark,
@@ -61,7 +63,7 @@ public record ExportHeader(
         @Nullable String jobInstanceId,
         @Nullable List<@Nullable Long> pendingOutputEpochs) {
 
-    private static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
 
     /** The version of release 0.2.0. Up to it, the JSON of a record followed its Jackson annotations. */
     private static final int LAST_EARLY_VERSION = 2;
@@ -109,6 +111,7 @@ public record ExportHeader(
             EventTimeState eventTime,
             List<StateFormat> formats,
             @Nullable Long entryCount,
+            @Nullable EntryChecksum entryChecksum,
             @Nullable List<Long> pendingOutputEpochs) {
         long[] watermarks = pin.keyGroupWatermarks();
         long minimum = Arrays.stream(watermarks).min().orElseThrow();
@@ -125,6 +128,7 @@ public record ExportHeader(
                 FORMAT_VERSION,
                 pin.checkpoint().toString(),
                 entryCount,
+                entryChecksum == null ? null : entryChecksum.formatChecksum(),
                 pin.positions().stream()
                         .<@Nullable Offset>map(position -> new Offset(
                                 position.source(),
@@ -199,6 +203,9 @@ public record ExportHeader(
         toPositions();
         toFormerPartitionCounts();
         toPendingOutputEpochs();
+        if (entryChecksum != null) {
+            EntryChecksum.parseChecksum(entryChecksum);
+        }
         if (rollingStates != null) {
             rollingStates.forEach(ExportedRollingStates::checkEntry);
         }
@@ -292,6 +299,13 @@ public record ExportHeader(
             }
         });
         return countsBySource;
+    }
+
+    /** Returns null if the header has none that applies to entries that are read with {@code formats}. */
+    public @Nullable EntryChecksum findEntryChecksum(List<StateFormat> formats) {
+        EntryChecksum checksum =
+                entryCount == null || entryChecksum == null ? null : EntryChecksum.parseChecksum(entryChecksum);
+        return checksum != null && checksum.isComparable(formats) ? checksum : null;
     }
 
     /** Returns null if the header does not say. */

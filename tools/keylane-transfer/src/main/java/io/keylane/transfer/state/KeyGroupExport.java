@@ -13,11 +13,16 @@ import io.keylane.transfer.editor.ShardRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.UUID;
 
 /** Writes the key groups of a checkpoint one by one, and derives the export's header from their summaries. Thread-safe. */
 public final class KeyGroupExport {
-    /** @param watermarkPage the shard's entry with the watermarks of its fragments, if it has one */
-    public record Summary(long entryCount, byte[] watermarkPage) {}
+    /**
+     * {@code hashSum} and {@code lastHash} are as in {@link EntryChecksum}.
+     *
+     * @param watermarkPage the shard's entry with the watermarks of its fragments, if it has one
+     */
+    public record Summary(long entryCount, long hashSum, long lastHash, byte[] watermarkPage) {}
 
     /** Passes the stored pages of a range to {@code visitor}, in order. */
     public interface RangeReader {
@@ -38,10 +43,26 @@ public final class KeyGroupExport {
         StateFormat.requireAllFields(formats, checkpoint.catalog());
     }
 
+    /** Returns an id that differs between two releases or job versions whose lines one header could not describe. */
+    public String computeFormatId() throws IOException {
+        List<String> states = formats.stream()
+                .map(format -> String.join(
+                        "\n",
+                        format.getName(),
+                        Boolean.toString(format.isDeclared()),
+                        format.key().describeFormat(),
+                        format.mapKey().describeFormat(),
+                        format.value().describeFormat()))
+                .toList();
+        return UUID.nameUUIDFromBytes(ValueJson.MAPPER.writeValueAsBytes(List.of(ExportHeader.FORMAT_VERSION, states)))
+                .toString();
+    }
+
     public Summary writeKeyGroup(int shard, RangeReader reader, OutputStream output) throws IOException {
         JsonGenerator generator = ValueJson.MAPPER.createGenerator(output).setRootValueSeparator(null);
         var converter = new PortableEntries(checkpoint, shard);
         long[] entryCount = {0};
+        var accumulator = new EntryChecksum.Accumulator(formats);
         reader.scanPages(
                 ShardRange.ofShard(shard),
                 (pageShard, page, isLast) ->
@@ -50,12 +71,14 @@ public final class KeyGroupExport {
                                     entry, formats.get(entry.key().stateId()), generator);
                             generator.writeRaw('\n');
                             entryCount[0]++;
+                            accumulator.addEntry(entry);
                         }));
         generator.flush();
         ByteWriter watermarkPage = new ByteWriter();
         reader.scanPages(
                 StateQuery.createWatermarkRange(shard), (pageShard, page, isLast) -> watermarkPage.writeBytes(page));
-        return new Summary(entryCount[0], watermarkPage.toByteArray());
+        EntryChecksum checksum = accumulator.getChecksum();
+        return new Summary(entryCount[0], checksum.hashSum(), checksum.lastHash(), watermarkPage.toByteArray());
     }
 
     /** Requires the summary of each key group, in order. */
@@ -67,8 +90,10 @@ public final class KeyGroupExport {
         EventTimeState eventTime =
                 stored.raiseWatermarks(checkpoint.eventTime(), checkpoint.catalog(), checkpoint.keyGroupWatermarks());
         long entryCount = summaries.stream().mapToLong(Summary::entryCount).sum();
-        return ValueJson.MAPPER.writeValueAsString(
-                        ExportHeader.describeCheckpoint(checkpoint, eventTime, formats, entryCount, List.of()))
+        var checksum = new EntryChecksum.Accumulator(formats);
+        summaries.forEach(summary -> checksum.addEntries(summary.hashSum, summary.lastHash));
+        return ValueJson.MAPPER.writeValueAsString(ExportHeader.describeCheckpoint(
+                        checkpoint, eventTime, formats, entryCount, checksum.getChecksum(), List.of()))
                 + "\n";
     }
 

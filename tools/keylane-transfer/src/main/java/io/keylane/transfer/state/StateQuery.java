@@ -14,12 +14,15 @@ import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.transfer.editor.ShardRange;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes all state of one checkpoint, or that of one key, as JSON. */
 final class StateQuery {
@@ -36,18 +39,37 @@ final class StateQuery {
         this.generator = generator;
     }
 
-    /** Writes a header line, then one line per entry. A first scan counts the entries for the header. */
+    /** Writes a header line, then one line per entry. A first scan counts and hashes the entries for the header. */
     void writeAllEntries(Function<PinnedCheckpoint, List<Long>> pendingOutputFinder) throws IOException {
         List<ShardRange> ranges = ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length);
-        long entryCount = scanner.countEntries(ranges);
+        var checksum = new EntryChecksum.Accumulator(formats);
+        var lastKey = new AtomicReference<StorageKeys.@Nullable DecodedKey>();
+        long entryCount = scanner.countEntries(ranges, entry -> {
+            if (checksum.addEntry(entry)) {
+                lastKey.set(entry.key());
+            }
+        });
         generator.setRootValueSeparator(null);
         generator.writePOJO(ExportHeader.describeCheckpoint(
-                checkpoint, readEventTime(), formats, entryCount, pendingOutputFinder.apply(checkpoint)));
+                checkpoint,
+                readEventTime(),
+                formats,
+                entryCount,
+                checksum.getChecksum(),
+                pendingOutputFinder.apply(checkpoint)));
         generator.writeRaw('\n');
+        // The shards interleave differently in each scan, but the header names the last entry.
+        List<StateEntry> lastEntries = new ArrayList<>();
         long writtenCount = scanner.scanRanges(ranges, entry -> {
-            writeEntry(entry);
-            generator.writeRaw('\n');
+            if (isSameKey(entry.key(), lastKey.get())) {
+                lastEntries.add(entry);
+            } else {
+                writeLine(entry);
+            }
         });
+        for (StateEntry entry : lastEntries) {
+            writeLine(entry);
+        }
         if (writtenCount != entryCount) {
             throw new StartupException(
                     "Two scans of checkpoint %s found %d and %d entries, so its replicas differ. Discard the output"
@@ -62,7 +84,7 @@ final class StateQuery {
         int shard = KeyGroups.getKeyGroup(key, checkpoint.keyGroupWatermarks().length);
         generator.writeStartObject();
         JsonNode header = ValueJson.MAPPER.valueToTree(
-                ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats, null, null));
+                ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats, null, null, null));
         for (Map.Entry<String, JsonNode> field : header.properties()) {
             if (!Set.of(
                             "key_group_watermarks",
@@ -114,6 +136,19 @@ final class StateQuery {
                         .toList(),
                 (shard, page, isLast) -> addWatermarks(stored, shard, page));
         return stored.raiseWatermarks(checkpoint.eventTime(), checkpoint.catalog(), checkpoint.keyGroupWatermarks());
+    }
+
+    private static boolean isSameKey(StorageKeys.DecodedKey key, StorageKeys.@Nullable DecodedKey other) {
+        return other != null
+                && key.stateId() == other.stateId()
+                && key.timeMillis() == other.timeMillis()
+                && Arrays.equals(key.key(), other.key())
+                && Arrays.equals(key.suffix(), other.suffix());
+    }
+
+    private void writeLine(StateEntry entry) throws IOException {
+        writeEntry(entry);
+        generator.writeRaw('\n');
     }
 
     private void writeEntry(StateEntry entry) throws IOException {

@@ -147,6 +147,11 @@ public final class ValueJson<T> {
         return mapping == null && reader == null;
     }
 
+    /** Returns what determines the JSON of given stored bytes. */
+    String describeFormat() {
+        return (mapping != null ? "mapped " : reader != null ? "bound " : "base64 ") + declared.getValueFormat();
+    }
+
     /** Returns the format that gives the JSON of a {@link JsonMapping} its meaning, or null for any other JSON. */
     @Nullable
     String findMappedFormat() {

@@ -1,5 +1,7 @@
 package io.keylane.transfer.state;
 
+import static io.keylane.transfer.state.TestExports.addFunction;
+import static io.keylane.transfer.state.TestExports.addSource;
 import static io.keylane.transfer.state.TestExports.createCatalog;
 import static io.keylane.transfer.state.TestExports.createCheckpoint;
 import static io.keylane.transfer.state.TestExports.createJob;
@@ -9,6 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.keylane.api.JobGraph;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
@@ -18,19 +23,26 @@ import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.transfer.load.ExportFiles;
+import io.keylane.transfer.savepoint.ConvertedImport;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EntryCountTest {
-    private final JobGraph graph = createJob(ValueState.declare("text", Serializers.STRING));
+    private JobGraph graph = createJob(ValueState.declare("text", Serializers.STRING));
 
     @TempDir
     Path directory;
@@ -61,7 +73,8 @@ class EntryCountTest {
         String header = lines.get(0);
 
         assertThat(importLines(List.of(header, lines.get(1), lines.get(1)))).isEqualTo("2 entries");
-        assertThat(importLines(List.of(header, "{'is_removed':true}"))).contains("1 of removed states");
+        String uncheckedHeader = header.replaceFirst("\"entry_checksum\":\"[^\"]+\",", "");
+        assertThat(importLines(List.of(uncheckedHeader, "{'is_removed':true}"))).contains("1 of removed states");
         assertThatThrownBy(() -> importLines(List.of(header, "", header))).hasMessageContaining("has 0 entries");
     }
 
@@ -88,6 +101,78 @@ class EntryCountTest {
         assertThat(importPaths(second, first)).isEqualTo("3 entries");
         assertThat(importPaths(complete, second)).isEqualTo("5 entries");
         assertThat(importPaths(second, complete)).isEqualTo("5 entries");
+    }
+
+    @Test
+    void refusesSplitExportWithOverwrittenPart() throws IOException {
+        List<String> lines = exportEntries(() -> 5, "text");
+        Path first = Files.write(directory.resolve("first"), lines.subList(0, 2));
+        Path second = Files.write(directory.resolve("second"), lines.subList(2, 4));
+        Path copy = Files.copy(second, directory.resolve("third"));
+
+        assertThatThrownBy(() -> importPaths(first, second, copy)).hasMessageContaining("entry_checksum");
+        try (var source = new ExportFiles(List.of(first, second, copy), graph, ImportOptions.DEFAULT)) {
+            assertThatThrownBy(() -> ConvertedImport.convertFiles(source, directory.resolve("work")))
+                    .hasMessageContaining("entry_checksum");
+        }
+    }
+
+    @ParameterizedTest(name = "lostIndex={0} appendedCount={1}")
+    @CsvSource({"1,1", "1,3", "2,1", "2,3", "3,1", "3,3"})
+    void refusesLostEntryThatAppendedOnesReplace(int lostIndex, int appendedCount) throws IOException {
+        List<String> lines = new ArrayList<>(exportEntries(() -> 3, "text"));
+        lines.remove(lostIndex);
+        IntStream.range(0, appendedCount).forEach(index -> lines.add(createLine(100 + index)));
+
+        assertThatThrownBy(() -> importLines(lines)).hasMessageContaining("entry_checksum");
+
+        lines.set(0, lines.get(0).replaceFirst("\"entry_checksum\":\"[^\"]+\",", ""));
+        assertThat(importLines(lines)).isEqualTo(2 + appendedCount + " entries");
+    }
+
+    @ParameterizedTest(name = "index={0}")
+    @ValueSource(ints = {1, 2, 3, 4})
+    void acceptsInsertedEntry(int index) throws IOException {
+        List<String> lines = new ArrayList<>(exportEntries(() -> 3, "text"));
+        lines.add(index, createLine(100));
+
+        assertThat(importLines(lines)).isEqualTo("4 entries");
+    }
+
+    @Test
+    void acceptsOtherNamesValuesOrderAndLayout() throws IOException {
+        List<String> lines = new ArrayList<>(exportEntries(() -> 3, "before"));
+        Collections.reverse(lines.subList(1, 4));
+        lines.replaceAll(line -> line.replace("\"op\"", "\"renamed\"")
+                .replace("\"text\"", "\"note\"")
+                .replace("before", "after")
+                .replace("\":", "\": "));
+        graph = new JobGraph();
+        addFunction(addSource(graph, "input"), "renamed", 0, ValueState.declare("note", Serializers.STRING));
+
+        assertThat(importLines(lines)).isEqualTo("3 entries");
+    }
+
+    @Test
+    void acceptsKeysThatWereConvertedToOtherFormat() throws IOException {
+        List<String> lines = new ArrayList<>(exportEntries(() -> 3, "text"));
+        graph = new JobGraph();
+        addSource(graph, "input")
+                .map(Long::intValue)
+                .keyBy(number -> number, Serializers.INTEGER, Serializers.INTEGER)
+                .process("op", new KeyedFunction<Integer, Integer, Integer>() {
+                    @Override
+                    public List<State<?>> getStates() {
+                        return List.of(ValueState.declare("text", Serializers.STRING));
+                    }
+
+                    @Override
+                    public Callback<Integer> processRecord(Integer key, Integer record, StateReader reader) {
+                        return context -> {};
+                    }
+                });
+
+        assertThat(importLines(lines)).isEqualTo("3 entries");
     }
 
     /** The import reports the first malformed line in its order of reading. */
@@ -144,6 +229,10 @@ class EntryCountTest {
                     .writeAllEntries(pin -> List.of());
         }
         return output.toString().lines().toList();
+    }
+
+    private static String createLine(long key) {
+        return "{'operator':'op','key':%d,'state':'text','value':'text'}".formatted(key);
     }
 
     private ExportFiles openLines(List<String> lines, String progress) throws IOException {

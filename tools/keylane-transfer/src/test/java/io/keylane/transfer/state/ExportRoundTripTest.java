@@ -360,7 +360,7 @@ class ExportRoundTripTest {
             {'operator':'op','key':{'id':null},'state':'total','value':1}            | key.id must not be null
             {'operator':'op','key':{'id':1},'state':'profile','value':{'is_open':1}} | value.is_open is a JSON number
             {'operator':'op','key':{'id':1},'state':'profile','value':{'ratio':16777217}} | its type cannot hold
-            {'format_version':5,'source_offsets':[],'new_field':1}                   | format_version=5
+            {'format_version':6,'source_offsets':[],'new_field':1}                   | format_version=6
             {'source_offsets':[]}                                                    | differs from the first
             """)
     void reportsFileLineAndCauseWithoutData(String line, String expectedCause) throws IOException {

@@ -102,7 +102,7 @@ final class TestExports {
 
     static ObjectNode exportHeader(StateCatalog catalog, JobWatermarks watermarks) {
         return ValueJson.MAPPER.valueToTree(ExportHeader.describeCheckpoint(
-                createCheckpoint(catalog, watermarks), watermarks.eventTime(), List.of(), 0L, List.of()));
+                createCheckpoint(catalog, watermarks), watermarks.eventTime(), List.of(), 0L, null, List.of()));
     }
 
     /** {@code text} may have single quotes. */

@@ -1,0 +1,107 @@
+package io.keylane.transfer.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.format.StorageKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The header's {@code entry_checksum}, which shows whether an import has the exported entries. An entry's hash covers the bytes of its
+ * key and of its map key, index or tag. It omits what users edit: names, values, times and the JSON's layout.
+ *
+ * @param hashSum over all entries
+ * @param lastHash that of the last line with a hash
+ * @param keyFormatHashes one for the keys of each operator and each map
+ */
+public record EntryChecksum(long hashSum, long lastHash, List<Long> keyFormatHashes) {
+    /** Stands for an entry of a removed state, which an import does not parse. */
+    public static final long NO_HASH = 0;
+
+    /** Adds up the entries of an export. */
+    static final class Accumulator {
+        private final List<StateFormat> formats;
+        private long hashSum;
+        private long lastHash;
+
+        Accumulator(List<StateFormat> formats) {
+            this.formats = formats;
+        }
+
+        /** Returns whether {@code entry} has a hash. */
+        boolean addEntry(StateEntry entry) {
+            boolean hasHash = formats.get(entry.key().stateId()).isDeclared();
+            if (hasHash) {
+                long hash = hashEntry(entry.key());
+                addEntries(hash, hash);
+            }
+            return hasHash;
+        }
+
+        void addEntries(long addedSum, long addedLastHash) {
+            hashSum += addedSum;
+            lastHash = addedLastHash == NO_HASH ? lastHash : addedLastHash;
+        }
+
+        EntryChecksum getChecksum() {
+            return new EntryChecksum(hashSum, lastHash, hashKeyFormats(formats));
+        }
+    }
+
+    static long hashEntry(StorageKeys.DecodedKey key) {
+        var bytes = new ByteWriter();
+        bytes.writeSizedBytes(key.key(), 0, key.key().length);
+        bytes.writeBytes(key.suffix());
+        return hashBytes(bytes.toByteArray());
+    }
+
+    /** @throws IllegalArgumentException if {@code text} is not a result of {@link #formatChecksum} */
+    static EntryChecksum parseChecksum(String text) {
+        List<String> numbers = Arrays.asList(text.split("-", -1));
+        if (numbers.size() < 2 || !numbers.stream().allMatch(number -> number.matches("[0-9a-f]{1,16}"))) {
+            throw new IllegalArgumentException("entry_checksum must be the exported text, or absent");
+        }
+        List<Long> hashes = numbers.stream()
+                .map(number -> Long.parseUnsignedLong(number, 16))
+                .toList();
+        return new EntryChecksum(hashes.get(0), hashes.get(1), hashes.subList(2, hashes.size()));
+    }
+
+    /** It is a string, which a tool that holds numbers as doubles does not round. */
+    String formatChecksum() {
+        return Stream.concat(Stream.of(hashSum, lastHash), keyFormatHashes.stream())
+                .map(Long::toHexString)
+                .collect(Collectors.joining("-"));
+    }
+
+    /** Returns false if {@code formats} have replaced an exported key format, so that equal entries have other bytes. */
+    boolean isComparable(List<StateFormat> formats) {
+        List<Long> addedHashes = new ArrayList<>(hashKeyFormats(formats));
+        boolean hasAllFormats = true;
+        for (Long exportedHash : keyFormatHashes) {
+            hasAllFormats &= addedHashes.remove(exportedHash);
+        }
+        return hasAllFormats || addedHashes.isEmpty();
+    }
+
+    private static List<Long> hashKeyFormats(List<StateFormat> formats) {
+        return formats.stream()
+                .filter(StateFormat::isDeclared)
+                .map(StateFormat::schema)
+                .filter(schema -> schema.kind() == StateSchema.Kind.TIMERS || schema.kind() == StateSchema.Kind.MAP)
+                .map(schema ->
+                        schema.kind() == StateSchema.Kind.MAP ? "map " + schema.mapKeyFormat() : schema.keyFormat())
+                .map(format -> hashBytes(format.getBytes(UTF_8)))
+                .toList();
+    }
+
+    private static long hashBytes(byte[] bytes) {
+        return KeyGroups.hashKey(bytes, 0, bytes.length) + 1L;
+    }
+}
