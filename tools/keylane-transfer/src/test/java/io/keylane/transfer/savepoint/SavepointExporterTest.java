@@ -28,6 +28,7 @@ class SavepointExporterTest {
     void continuesExportOnlyWithSameFormats(@TempDir Path directory, @TempDir Path output) throws IOException {
         JobGraph original = createJob(new Totals(1, 1), Serializers.forRecord(Totals.class));
         JobGraph upgraded = createJob(new ReorderedTotals(1, 1), Serializers.forRecord(ReorderedTotals.class));
+        var storage = new SavepointDirectory(directory, SavepointAccess.LOCAL);
         var runs = new SavepointRuns(1, List.of(List.of(), List.of()), null);
         new SavepointManifest(
                         "job",
@@ -44,8 +45,7 @@ class SavepointExporterTest {
                         null,
                         null,
                         null)
-                .writeManifest(directory);
-        var storage = new SavepointDirectory(directory, SavepointAccess.LOCAL);
+                .writeManifest(storage);
         new SavepointExporter(storage, original, output).exportKeyGroups("0-0");
 
         assertThatThrownBy(() -> new SavepointExporter(storage, upgraded, output).exportKeyGroups(null))
