@@ -7,6 +7,7 @@ import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.Settings;
+import io.keylane.node.StartupException;
 import io.keylane.node.config.Configuration;
 import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
@@ -76,6 +77,7 @@ final class ClusterTarget {
         if (jobClassPath == null) {
             loadJob(List.of());
         }
+        requireConfiguredJob(loadWorkerConfiguration());
         LogReplayer.replayLog(client, loadWorkerConfiguration(), Objects.requireNonNull(jobClassPath));
     }
 
@@ -91,6 +93,12 @@ final class ClusterTarget {
 
     /** Returns the graph of the job that the configuration's workers run, and selects that job. */
     JobGraph loadJob(List<String> classPaths) {
+        requireConfiguredJob(loadWorkerConfiguration());
+        return loadJobFormats(classPaths);
+    }
+
+    /** Like {@link #loadJob}, for a caller that uses only the formats and compares them with the stored ones. */
+    JobGraph loadJobFormats(List<String> classPaths) {
         LocalCluster cluster = findLocalCluster();
         Configuration configuration = loadWorkerConfiguration();
         jobName = Objects.requireNonNullElse(jobName, WorkerConfiguration.getJobName(configuration));
@@ -106,6 +114,17 @@ final class ClusterTarget {
                         configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
                         classPath,
                         configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES)));
+    }
+
+    /** No node stores a job's arguments, which can determine its connectors and TTLs. */
+    private void requireConfiguredJob(Configuration configuration) {
+        String configuredName = WorkerConfiguration.getJobName(configuration);
+        if (jobName != null && !jobName.equals(configuredName)) {
+            throw new StartupException(
+                    ("This command needs the arguments of job='%s', but %s has those of job='%s'. Pass --config with a file that has the"
+                                    + " worker.job, worker.job-name and worker.job-arguments of that job's workers")
+                            .formatted(jobName, location.configurationFile, configuredName));
+        }
     }
 
     /** Returns the name that the selected job has on the class path. Requires {@link #loadJob}, or the option. */

@@ -89,7 +89,7 @@ final class EraseCommand implements Callable<Integer> {
             throw new StartupException("Expected at least one key, as KEY or in --keys-file");
         }
         SavepointAccess savepointAccess = accessOption.createAccess(target.loadConfiguration());
-        JobGraph graph = target.loadJob(classPath.classPaths);
+        JobGraph graph = target.loadJobFormats(classPath.classPaths);
         List<String> nodeNames = new ArrayList<>(storageNodeNames);
         LocalCluster cluster = target.findLocalCluster();
         if (cluster != null) {

@@ -25,7 +25,7 @@ public final class GatewayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        JobGraph graph = target.loadJob(classPath.classPaths);
+        JobGraph graph = target.loadJobFormats(classPath.classPaths);
         boolean isLocal = target.findLocalCluster() != null;
         try (var gateway =
                 new Gateway(target.loadConfiguration(), target.getJobName(), graph, port.getPort(), isLocal)) {

@@ -60,7 +60,7 @@ public final class StateCommand {
             @Mixin SavepointAccessOption accessOption,
             @ArgGroup(exclusive = false) @Nullable SavepointExport export)
             throws IOException {
-        JobGraph graph = target.loadJob(classPath.classPaths);
+        JobGraph graph = target.loadJobFormats(classPath.classPaths);
         if (export == null) {
             target.runOperation(client -> new StateExporter(client, graph).exportState(STANDARD_OUTPUT));
             return;
@@ -80,7 +80,7 @@ public final class StateCommand {
             @Parameters(paramLabel = "OPERATOR", description = "The name of a keyed operator.") String operator,
             @Parameters(paramLabel = "KEY", description = "A string key as it is; any other key as JSON.") String key)
             throws IOException {
-        JobGraph graph = target.loadJob(classPath.classPaths);
+        JobGraph graph = target.loadJobFormats(classPath.classPaths);
         target.runOperation(client -> new StateExporter(client, graph).exportKey(operator, key, STANDARD_OUTPUT));
     }
 
