@@ -134,7 +134,8 @@ public interface KeyContext<O> extends StateReader, Output<O> {
 
     /**
      * Returns the highest {@link KeyedFunction#getCleanupWatermark} of this operator before the last restart, in any version
-     * of the job. The windows that end at or before it may be gone, even if this version would keep them.
+     * of the job. The windows that end at or before it may be gone, even if this version would keep them. For an event-time timer it is
+     * at most the timer's time, because no later timer of its key has fired.
      */
     default long getRestoredCleanupWatermark() {
         return Long.MIN_VALUE;

@@ -68,7 +68,7 @@ public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
         long timeMillis = eventTimeMillis.applyAsLong(record);
         StateFuture<Sequence> stored = reader.read(SEQUENCE);
         return context -> {
-            if (timeMillis <= context.getWatermark()) {
+            if (timeMillis <= Math.max(context.getWatermark(), context.getRestoredCleanupWatermark())) {
                 context.countRecord(RecordOutcome.LATE);
                 context.continueWith(function.processRecord(key, record, context));
                 return;

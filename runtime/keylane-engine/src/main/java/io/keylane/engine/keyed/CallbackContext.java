@@ -199,8 +199,9 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public long getRestoredCleanupWatermark() {
-        OperatorKey key = getInvocation().key;
-        return key.operator.restoredCleanupWatermarks[key.shard];
+        Invocation invocation = getInvocation();
+        long watermark = invocation.key.operator.restoredCleanupWatermarks[invocation.key.shard];
+        return invocation.timerKey == null ? watermark : Math.min(watermark, ((Timer) invocation.input).timeMillis());
     }
 
     @Override

@@ -142,6 +142,15 @@ final class TaskCluster {
         startAttempt(1);
     }
 
+    /** Starts one task as after an import that has merged lagging key groups with one at {@code cleanupWatermark}. */
+    void startAttemptBehindCleanup(String operator, long cleanupWatermark) {
+        long[] watermarks = new long[keyGroupCount];
+        Arrays.fill(watermarks, cleanupWatermark);
+        eventTime = eventTime.raiseWatermarks(
+                new EventTimeState.OperatorEntry(operator, EventTimeState.Kind.CLEANUP, watermarks));
+        startAttempt(1);
+    }
+
     /** Lets task 0 of later attempts read all partitions, as after an addition to {@code source}. */
     void mergePartitions(String source) {
         formerPartitionCounts = Map.of(source, List.of(1));

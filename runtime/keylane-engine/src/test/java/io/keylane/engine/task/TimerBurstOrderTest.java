@@ -11,6 +11,7 @@ import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,34 @@ class TimerBurstOrderTest {
         scenario.commitInput();
 
         assertThat(scenario.outputs).hasSize(KEY_COUNT + 1).contains("100 is late", "299 has 2");
+    }
+
+    @Test
+    void countsOrderedRecordsThatWaitedBehindCleanupOfOtherKeyGroups() {
+        ToLongFunction<Event> recordTime = event -> event.timeMillis() + 100;
+        TaskScenario scenario = new TaskScenario(
+                events -> {
+                    DataStream<String> results = events.keyBy(Event::key, Serializers.STRING, EVENTS)
+                            .orderByEventTime(recordTime)
+                            .window(Windows.createTumbling(Duration.ofMillis(10)), recordTime)
+                            .withLateRecords(LATE)
+                            .process(
+                                    "window",
+                                    (key, window, contents, output) -> output.emit(key + " has " + contents.size()));
+                    return results.union(results.getSideOutput(LATE).map(event -> event.key() + " is late"));
+                },
+                LIMITS,
+                TaskTiming.DEFAULT);
+        scenario.sendEvent("lagging", 5, "");
+        scenario.sendEvent("lagging", 9, "");
+        scenario.commitInput();
+
+        scenario.cluster.startAttemptBehindCleanup("window", 119);
+        scenario.sendEvent("leading", 9, "");
+        scenario.sendEvent("clock", 200, "");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactlyInAnyOrder("lagging has 2", "leading is late");
     }
 
     /** At time 30, each key has the cleanup timer of its session [0, 5) and then the firing timer of [25, 30). */
