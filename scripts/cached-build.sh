@@ -7,7 +7,7 @@ repository_directory=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")"
 # Prints the NUL-terminated paths of all files under the given paths, except for build output and tests. The
 # tutorial's test is part of the project template.
 list_source_files() {
-  find pom.xml .mvn "$@" \( -path '*/src/test' ! -path '*/tutorial/*' -o -name target ! -path '*/src/*' \) \
+  find pom.xml .mvn "$@" \( -path '*/src/test' ! -path '*/tutorial/*' -o -path tests/repro -o -name target ! -path '*/src/*' \) \
     -prune -o -type f -print0 | LC_ALL=C sort -zu
 }
 
