@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import io.keylane.api.connector.BoundedReader;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
@@ -18,6 +19,7 @@ import io.keylane.kafka.client.RetryLoop;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,12 +91,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                     "endOffsets=%s must name all %d partitions of topic '%s'; an offset of 0 omits one"
                             .formatted(endOffsets, partitions.size(), topic));
         }
-        return partitions.stream()
-                .map(partition -> new PartitionOffset(
-                        partition.partition(),
-                        partition.identity(),
-                        startOffsets.getOrDefault(partition.partition(), partition.offset())))
-                .toList();
+        return partitions;
     }
 
     private void checkPartitionsExist(String name, @Nullable Map<Integer, Long> offsets, int partitionCount) {
@@ -238,32 +235,53 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     private List<PartitionOffset> describePartitions(RetryLoop retries) {
         ClusterView.Topic description = new ClusterAdmin(retries).describeTopic(topic);
         return IntStream.range(0, description.partitions().size())
-                .mapToObj(index ->
-                        new PartitionOffset(index, description.id().toString(), PartitionOffset.UNKNOWN_OFFSET))
+                .mapToObj(index -> new PartitionOffset(
+                        index,
+                        description.id().toString(),
+                        PartitionOffset.UNKNOWN_OFFSET,
+                        0,
+                        new OffsetRange(PartitionOffset.UNKNOWN_OFFSET, getEndOffset(index))))
                 .toList();
+    }
+
+    private long getEndOffset(int partition) {
+        return endOffsets == null ? OffsetRange.NO_END : endOffsets.getOrDefault(partition, 0L);
     }
 
     private List<PartitionOffset> findStartOffsets(RetryLoop retries) {
         List<PartitionOffset> partitions = describePartitions(retries);
+        List<Long> oldestOffsets =
+                TopicOffsets.listOffsets(retries, topic, partitions.size(), OffsetQuery.Target.LOG_START);
+        List<Long> offsets = start.equals(OffsetQuery.Target.LOG_START)
+                ? oldestOffsets
+                : searchStartPosition(retries, partitions.size());
+        return IntStream.range(0, partitions.size())
+                .mapToObj(index -> new PartitionOffset(
+                        index,
+                        partitions.get(index).identity(),
+                        startOffsets.getOrDefault(index, offsets.get(index)),
+                        0,
+                        new OffsetRange(
+                                startOffsets.getOrDefault(index, oldestOffsets.get(index)), getEndOffset(index))))
+                .toList();
+    }
+
+    private List<Long> searchStartPosition(RetryLoop retries, int partitionCount) {
         boolean isSearch = start.timestamp() >= 0;
         // A partition without a record from the timestamp on starts at the end that it had before the search.
         List<Long> offsets = TopicOffsets.listOffsets(
-                retries, topic, partitions.size(), isSearch ? OffsetQuery.Target.HIGH_WATERMARK : start);
+                retries, topic, partitionCount, isSearch ? OffsetQuery.Target.HIGH_WATERMARK : start);
         try {
-            List<Long> matches =
-                    isSearch ? TopicOffsets.listOffsets(retries, topic, partitions.size(), start) : offsets;
+            List<Long> matches = isSearch ? TopicOffsets.listOffsets(retries, topic, partitionCount, start) : offsets;
             hasStartSearchFailed = false;
-            return IntStream.range(0, partitions.size())
-                    .mapToObj(index -> new PartitionOffset(
-                            index,
-                            partitions.get(index).identity(),
-                            (matches.get(index) >= 0 ? matches : offsets).get(index)))
+            return IntStream.range(0, partitionCount)
+                    .mapToObj(index -> (matches.get(index) >= 0 ? matches : offsets).get(index))
                     .toList();
         } catch (TimeoutException exception) {
             // The search may need tiered storage, without which an existing job can run.
             LOGGER.warn("The offsets of the start timestamp are unknown: {}", exception.getMessage());
             hasStartSearchFailed = true;
-            return partitions;
+            return Collections.nCopies(partitionCount, PartitionOffset.UNKNOWN_OFFSET);
         }
     }
 
@@ -309,7 +327,10 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         return Math.max(DEFAULT_METADATA_AGE_MILLIS, Math.min(ageMillis, Integer.MAX_VALUE)) + SEND_TIMEOUT_MILLIS;
     }
 
-    /** Collects the settings of a {@link KafkaSource}. The start position applies only to a new job. */
+    /**
+     * Collects the settings of a {@link KafkaSource}. The start position applies only to a new job. An existing job that adds the source
+     * starts at the oldest records, or at the offsets of {@link #startAtOffsets}.
+     */
     public static final class Builder {
         private final KafkaCluster cluster;
         private final String topic;

@@ -2,13 +2,16 @@ package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.ConnectorUnavailableException;
+import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.serialization.Serializers;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -85,6 +88,22 @@ class KafkaSourceTest extends BrokerFixture {
         try (TestReader reader = new TestReader(latest, checkpointed)) {
             assertThat(reader.readThrough("new")).containsExactly("new");
         }
+    }
+
+    @Test
+    void declaresRangeThatIsIndependentOfStartPosition() throws Exception {
+        broker.produceRecords(Collections.nCopies(3, new ProducerRecord<>(topic, "key", "value")));
+        broker.deleteRecords(new TopicPartition(topic, 0), 1);
+        KafkaSource.Builder builder = KafkaSource.builder(cluster, topic).startAtLatest();
+        assertThat(builder.build().discoverPartitions())
+                .extracting(PartitionOffset::offset, PartitionOffset::range)
+                .containsExactly(tuple(3L, new OffsetRange(1, OffsetRange.NO_END)));
+        assertThat(builder.startAtOffsets(Map.of(0, 2L))
+                        .endAtOffsets(Map.of(0, 7L))
+                        .build()
+                        .discoverPartitions())
+                .extracting(PartitionOffset::offset, PartitionOffset::range)
+                .containsExactly(tuple(2L, new OffsetRange(2, 7)));
     }
 
     @Test

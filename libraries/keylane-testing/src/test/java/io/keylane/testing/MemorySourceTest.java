@@ -52,7 +52,7 @@ class MemorySourceTest {
     void refusesRenamedSourceUnlessItsRemovalIsConfirmed() {
         JobHarness refusing = JobHarness.builder(createCopyJob("input", false)).start();
         assertThatThrownBy(() -> refusing.upgradeJob(createCopyJob("renamed", false)))
-                .hasMessageContaining("seems to be renamed");
+                .hasMessageContaining("worker.confirmed-removals=input");
 
         JobHarness harness = JobHarness.builder(createCopyJob("input", false)).start();
         harness.upgradeJob(createCopyJob("renamed", true));

@@ -405,6 +405,7 @@ final class MembershipTest {
         cluster.runForMillis(1000);
         for (ScriptedWorker worker : cluster.startWorkers()) {
             worker.graphFingerprint = "without-input";
+            worker.schemas = List.of(worker.schemas.get(0), StateSchema.confirmRemoval(ScriptedWorker.SOURCE));
             worker.alignedSources = List.of();
             worker.startPositions = List.of(new SourcePosition("other", 0, "other-id", 0, Long.MIN_VALUE));
         }
@@ -412,7 +413,10 @@ final class MembershipTest {
         cluster.runForMillis(1000);
 
         List<ScriptedWorker> rolledBack = cluster.startWorkers();
-        rolledBack.forEach(worker -> worker.startPositions = grownPositions);
+        for (ScriptedWorker worker : rolledBack) {
+            worker.schemas = List.of(worker.schemas.get(0), StateSchema.confirmRemoval("other"));
+            worker.startPositions = grownPositions;
+        }
         cluster.runUntilState(JobState.RUNNING, 4);
 
         assertThat(rolledBack.get(0).assignment.formerPartitionCounts())

@@ -2,6 +2,7 @@ package io.keylane.coordinator;
 
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.function.Timer;
+import io.keylane.protocol.DeclaredSource;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -49,6 +50,7 @@ final class ScriptedWorker implements MessageHandler {
     long firstPartitionOffsetsPerEpoch = 10;
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
 
+    Map<String, List<DeclaredSource.PartitionRange>> ranges = Map.of();
     List<String> alignedSources = List.of(SOURCE);
     List<String> possiblyMovedSources = List.of();
     Map<String, ControlMessage.AlignmentReport> alignments = Map.of();
@@ -126,7 +128,12 @@ final class ScriptedWorker implements MessageHandler {
                 boundaries,
                 destinationId,
                 "exchange",
-                false);
+                false,
+                startPositions.stream()
+                        .map(SourcePosition::source)
+                        .distinct()
+                        .map(source -> new DeclaredSource(source, ranges.getOrDefault(source, List.of())))
+                        .toList());
     }
 
     @Override

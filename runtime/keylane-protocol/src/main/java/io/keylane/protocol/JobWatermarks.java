@@ -29,7 +29,9 @@ public record JobWatermarks(List<SourcePosition> positions, long[] keyGroupWater
                                                 position.identity(),
                                                 position.offset(),
                                                 watermark,
-                                                position.generation())
+                                                position.generation(),
+                                                null,
+                                                position.isRemoved())
                                         : position)
                         .toList(),
                 keyGroupWatermarks,

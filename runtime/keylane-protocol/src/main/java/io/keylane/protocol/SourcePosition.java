@@ -3,6 +3,7 @@ package io.keylane.protocol;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.function.Timer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation identifies the records before {@code offset} for the source; 0 if unknown
  * @param finalWatermark the last watermark before the partition {@link #hasEnded ended}; null if there is none or it is unknown
+ * @param isRemoved whether the job's last attempt lacked the source
  */
 public record SourcePosition(
         String source,
@@ -18,7 +20,19 @@ public record SourcePosition(
         long offset,
         long watermark,
         int generation,
-        @Nullable Long finalWatermark) {
+        @Nullable Long finalWatermark,
+        boolean isRemoved) {
+    public SourcePosition(
+            String source,
+            int partition,
+            String identity,
+            long offset,
+            long watermark,
+            int generation,
+            @Nullable Long finalWatermark) {
+        this(source, partition, identity, offset, watermark, generation, finalWatermark, false);
+    }
+
     public SourcePosition(String source, int partition, String identity, long offset, long watermark, int generation) {
         this(source, partition, identity, offset, watermark, generation, null);
     }
@@ -47,19 +61,32 @@ public record SourcePosition(
                 offset,
                 hasEnded() ? watermark : Math.min(watermark, maxWatermark),
                 generation,
-                finalWatermark == null ? null : Long.valueOf(Math.min(finalWatermark, maxWatermark)));
+                finalWatermark == null ? null : Long.valueOf(Math.min(finalWatermark, maxWatermark)),
+                isRemoved);
     }
 
     public SourcePosition withIdentity(String newIdentity) {
-        return new SourcePosition(source, partition, newIdentity, offset, watermark, generation, finalWatermark);
+        return new SourcePosition(
+                source, partition, newIdentity, offset, watermark, generation, finalWatermark, isRemoved);
     }
 
-    /** Returns whether the partition is bounded and has no record from {@code offset} on. */
+    public SourcePosition withRemoval(boolean isNowRemoved) {
+        return new SourcePosition(
+                source, partition, identity, offset, watermark, generation, finalWatermark, isNowRemoved);
+    }
+
+    /** Returns this ended position as one that is read further. Its generation may be that of records beyond the end, and is dropped. */
+    public SourcePosition reopenPartition() {
+        return new SourcePosition(
+                source, partition, identity, offset, Objects.requireNonNullElse(finalWatermark, Long.MIN_VALUE));
+    }
+
     /** An empty {@code foundIdentity} stands for input that is no longer available. */
     public boolean matchesIdentity(String foundIdentity) {
         return identity.equals(foundIdentity) || (foundIdentity.isEmpty() && hasEnded());
     }
 
+    /** Returns whether the partition is bounded and has no record from {@code offset} on. */
     public boolean hasEnded() {
         return watermark == Timer.END_OF_INPUT_MILLIS;
     }

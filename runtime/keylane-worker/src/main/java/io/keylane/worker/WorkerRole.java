@@ -96,7 +96,8 @@ public final class WorkerRole implements NodeRole {
                     prepared.startPositions(),
                     prepared.sinkPartitionCounts(),
                     prepared.keyMovements(),
-                    prepared.boundaries());
+                    prepared.boundaries(),
+                    prepared.sources());
         } catch (Throwable exception) {
             throw new StartupException(
                     "Cannot start job '%s': %s"

@@ -70,7 +70,11 @@ public final class HybridSource<T> implements Source<T> {
             partitions.add(new PartitionOffset(
                     historyCount + found.partition(),
                     String.format(Locale.ROOT, "%s after %d partitions of history", found.identity(), historyCount),
-                    offset));
+                    offset,
+                    0,
+                    found.range() == null
+                            ? null
+                            : new OffsetRange(offset, found.range().endOffset())));
         }
         if (partitions.size() < historyCount + liveStartOffsets.size()) {
             throw new ConnectorException("liveStartOffsets has %d offsets, but the live source has %d partitions"

@@ -1,16 +1,28 @@
 package io.keylane.api.connector;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The next offset to read in one partition.
  *
  * @param identity changes if the input is replaced by another with the same name; for Kafka, the topic id
  * @param generation what {@link SourceReader#getGeneration} returned at {@code offset}; 0 if unknown
+ * @param range only in the results of a {@link Source}; null if each job starts at {@code offset}, and the partition's end is final
  */
-public record PartitionOffset(int partition, String identity, long offset, int generation) {
+public record PartitionOffset(
+        int partition,
+        String identity,
+        long offset,
+        int generation,
+        @Nullable OffsetRange range) {
     /** See {@link Source#discoverPartitions}. It exceeds each known offset. */
     public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
     public PartitionOffset(int partition, String identity, long offset) {
         this(partition, identity, offset, 0);
+    }
+
+    public PartitionOffset(int partition, String identity, long offset, int generation) {
+        this(partition, identity, offset, generation, null);
     }
 }

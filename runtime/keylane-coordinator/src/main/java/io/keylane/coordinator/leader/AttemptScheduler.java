@@ -9,6 +9,7 @@ import io.keylane.coordinator.leader.membership.WorkerRegistry;
 import io.keylane.coordinator.leader.membership.WorkerSession;
 import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.planning.CatalogPlanner;
+import io.keylane.coordinator.planning.PositionPlanner;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.CreateJob;
@@ -164,13 +165,9 @@ final class AttemptScheduler {
             return null;
         }
         List<WorkerRegistration> registrations = getRegistrations(rescaling.selectWorkers(job));
-        Failure replacedInput = AttemptPlanner.findReplacedInput(job, registrations);
-        if (replacedInput != null) {
-            return createFailureHalt(job, tracker, replacedInput);
-        }
-        Failure unknownStart = AttemptPlanner.findUnknownStart(job, registrations);
-        if (unknownStart != null) {
-            return createFailureHalt(job, tracker, unknownStart);
+        Failure inputFailure = new PositionPlanner(job, registrations).findFailure();
+        if (inputFailure != null) {
+            return createFailureHalt(job, tracker, inputFailure);
         }
         Attempt attempt = AttemptPlanner.planAttempt(
                 job,

@@ -6,6 +6,7 @@ import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.LogReplay;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -113,6 +114,12 @@ public record JobRecord(
     public List<String> listUncheckpointedSources() {
         // The commit of an editor reads no source.
         return hasAttemptCompletedCheckpoint() && !attempt.workers().isEmpty() ? List.of() : attempt.addedSources();
+    }
+
+    /** Returns the positions that a checkpoint or an import has set. Releases before 0.5.0 did not mark those of removed sources. */
+    public List<SourcePosition> listCheckpointedPositions() {
+        RecoveryPoint point = recoveryPoint.withoutSources(listUncheckpointedSources());
+        return (attempt.workers().isEmpty() ? point : point.withRemovalsOf(attempt)).positions();
     }
 
     /** Returns the message that starts the attempt. Valid until the attempt has completed a checkpoint. */

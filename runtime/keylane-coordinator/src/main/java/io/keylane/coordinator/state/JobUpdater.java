@@ -4,12 +4,14 @@ import io.keylane.api.function.Timer;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Derives the next revision of a {@link JobRecord} from one update. */
@@ -74,9 +76,12 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         }
         recoveryPoint = recoveryPoint
                 .withoutSources(job.listUncheckpointedSources())
+                .withoutSources(attempt.addedSources())
                 .withPositions(attempt.partitions().stream()
                         .map(AssignedPartition::position)
-                        .toList());
+                        .toList())
+                .withRemovalsOf(attempt);
+        skippedRecords = skippedRecords.stream().filter(this::keepsInputOf).toList();
         List<String> oldOperators = storedCatalog.listOperators();
         List<String> newOperators = catalog.listOperators();
         if (start.suspendsRemovedOperators()) {
@@ -188,6 +193,19 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 .toList());
     }
 
+    /** A skip names an offset of one input, and must not apply to the input that replaces it. */
+    private boolean keepsInputOf(SkippedRecord skipped) {
+        Optional<String> identity = findIdentity(recoveryPoint, skipped);
+        return identity.isPresent() && identity.equals(findIdentity(job.recoveryPoint(), skipped));
+    }
+
+    private static Optional<String> findIdentity(RecoveryPoint point, SkippedRecord skipped) {
+        return point.positions().stream()
+                .filter(skipped::isInPartition)
+                .map(SourcePosition::identity)
+                .findFirst();
+    }
+
     /** Unlike the final epoch, the watermarks also show the end of input after an import or before the last timer. */
     private boolean hasInputAfterEnd(Attempt next) {
         return next.partitions().stream()
@@ -204,6 +222,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     }
 
     private void startAttemptWithoutWorkers() {
+        recoveryPoint = attempt.workers().isEmpty() ? recoveryPoint : recoveryPoint.withRemovalsOf(attempt);
         attempt = attempt.withoutWorkers(attempt.number() + 1, job.listUncheckpointedSources());
         decidedEpoch = recoveryPoint.getAttemptParent().epoch();
     }

@@ -19,14 +19,16 @@ public record PositionRun(
         long[] offsetDeltas,
         long[] watermarkDeltas,
         int[] generations,
-        long[] finalWatermarks) {
+        long[] finalWatermarks,
+        boolean isRemoved) {
 
     static List<PositionRun> packPositions(List<SourcePosition> positions) {
         return Runs.splitRuns(
                         positions,
                         (previous, next) -> next.partition() == previous.partition() + 1
                                 && next.source().equals(previous.source())
-                                && next.identity().equals(previous.identity()))
+                                && next.identity().equals(previous.identity())
+                                && next.isRemoved() == previous.isRemoved())
                 .stream()
                 .map(run -> new PositionRun(
                         run.get(0).source(),
@@ -38,7 +40,8 @@ public record PositionRun(
                                 .mapToLong(SourcePosition::watermark)
                                 .toArray()),
                         run.stream().mapToInt(SourcePosition::generation).toArray(),
-                        packFinalWatermarks(run)))
+                        packFinalWatermarks(run),
+                        run.get(0).isRemoved()))
                 .toList();
     }
 
@@ -55,7 +58,8 @@ public record PositionRun(
                         offsets[index],
                         watermarks[index],
                         run.generations[index],
-                        run.findFinalWatermark(index)));
+                        run.findFinalWatermark(index),
+                        run.isRemoved));
             }
         }
         return positions;

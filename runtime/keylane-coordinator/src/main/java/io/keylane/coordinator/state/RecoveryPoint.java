@@ -18,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -267,6 +269,19 @@ public record RecoveryPoint(
         return withWatermarks(
                 positions.stream()
                         .filter(position -> !sources.contains(position.source()))
+                        .toList(),
+                keyGroupWatermarks,
+                eventTime);
+    }
+
+    /** Marks the positions of each source that {@code attempt} does not read. */
+    RecoveryPoint withRemovalsOf(Attempt attempt) {
+        Set<String> readSources = attempt.partitions().stream()
+                .map(assigned -> assigned.position().source())
+                .collect(Collectors.toSet());
+        return withWatermarks(
+                positions.stream()
+                        .map(position -> position.withRemoval(!readSources.contains(position.source())))
                         .toList(),
                 keyGroupWatermarks,
                 eventTime);

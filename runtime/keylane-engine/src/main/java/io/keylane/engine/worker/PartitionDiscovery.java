@@ -80,7 +80,7 @@ public final class PartitionDiscovery {
         return List.copyOf(positions);
     }
 
-    private static List<SourcePosition> toPositions(Operation.Read<?> read, List<PartitionOffset> partitions) {
+    static List<SourcePosition> toPositions(Operation.Read<?> read, List<PartitionOffset> partitions) {
         return partitions.stream()
                 .map(start -> new SourcePosition(
                         read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE))

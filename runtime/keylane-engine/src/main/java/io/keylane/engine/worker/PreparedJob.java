@@ -6,12 +6,14 @@ import io.keylane.api.broadcast.BroadcastState;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.output.DestinationOverlap;
+import io.keylane.protocol.DeclaredSource;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import java.nio.charset.StandardCharsets;
@@ -42,7 +44,8 @@ public record PreparedJob(
         List<SourcePosition> startPositions,
         Map<String, Integer> sinkPartitionCounts,
         Map<String, KeyMovement> keyMovements,
-        Map<String, List<PartitionBoundary>> boundaries) {
+        Map<String, List<PartitionBoundary>> boundaries,
+        List<DeclaredSource> sources) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
         if (taskCount < 1) {
@@ -53,10 +56,14 @@ public record PreparedJob(
             graphs.add(JobGraph.buildGraph(job, arguments));
         }
         JobGraph discoveryGraph = JobGraph.buildGraph(job, arguments);
-        List<SourcePosition> startPositions = PartitionDiscovery.discoverPartitions(discoveryGraph);
+        List<SourcePosition> startPositions = new ArrayList<>();
+        List<DeclaredSource> sources = new ArrayList<>();
         Map<String, KeyMovement> keyMovements = new TreeMap<>();
         Map<String, List<PartitionBoundary>> boundaries = new TreeMap<>();
         for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
+            List<PartitionOffset> partitions = read.source().discoverPartitions();
+            startPositions.addAll(PartitionDiscovery.toPositions(read, partitions));
+            sources.add(DeclaredSource.describeSource(read.name(), partitions));
             boundaries.put(read.name(), PartitionDiscovery.discoverBoundaries(read, startPositions));
             keyMovements.put(read.name(), read.source().discoverKeyMovement());
         }
@@ -70,10 +77,11 @@ public record PreparedJob(
                         .toList(),
                 List.copyOf(graphs),
                 discoveryGraph,
-                startPositions,
+                List.copyOf(startPositions),
                 PartitionDiscovery.discoverSinkPartitions(discoveryGraph),
                 keyMovements,
-                boundaries);
+                boundaries,
+                List.copyOf(sources));
     }
 
     public PreparedJob withName(String newName) {
@@ -85,7 +93,8 @@ public record PreparedJob(
                 startPositions,
                 sinkPartitionCounts,
                 keyMovements,
-                boundaries);
+                boundaries,
+                sources);
     }
 
     List<StateSchema> describeSchemas() {

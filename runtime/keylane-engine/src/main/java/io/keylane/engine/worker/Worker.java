@@ -141,7 +141,8 @@ public final class Worker implements MessageHandler {
                 job.boundaries(),
                 job.getDestinationId(),
                 job.computeExchangeFingerprint(),
-                guest != null);
+                guest != null,
+                job.sources());
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);

@@ -4,6 +4,7 @@ import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.DeclaredSource;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EpochVector;
@@ -57,6 +58,7 @@ public sealed interface ControlMessage extends Message {
      * @param destinationId identifies the system that the sinks have reached, or is empty
      * @param exchangeFingerprint equal on workers that can read each other's exchanged records
      * @param hasLocalRecovery whether the process can continue its lane and run a guest; see {@link LaneTable}
+     * @param sources all that the version declares, also those without a partition
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -75,8 +77,13 @@ public sealed interface ControlMessage extends Message {
             Map<String, List<PartitionBoundary>> boundaries,
             String destinationId,
             String exchangeFingerprint,
-            boolean hasLocalRecovery)
+            boolean hasLocalRecovery,
+            List<DeclaredSource> sources)
             implements ControlMessage {
+        public List<String> listSourceNames() {
+            return sources.stream().map(DeclaredSource::name).toList();
+        }
+
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
             return foundCounts.entrySet().stream()
@@ -120,7 +127,8 @@ public sealed interface ControlMessage extends Message {
                     newBoundaries,
                     destinationId,
                     exchangeFingerprint,
-                    hasLocalRecovery);
+                    hasLocalRecovery,
+                    sources);
         }
 
         public WorkerRegistration withAssignment() {
@@ -141,7 +149,8 @@ public sealed interface ControlMessage extends Message {
                     boundaries,
                     destinationId,
                     exchangeFingerprint,
-                    hasLocalRecovery);
+                    hasLocalRecovery,
+                    sources);
         }
     }
 

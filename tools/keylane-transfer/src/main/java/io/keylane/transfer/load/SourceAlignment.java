@@ -57,15 +57,7 @@ final class SourceAlignment {
                                         + " the partition as ended. Remove its watermark")
                                 .formatted(name));
             }
-            var resolved = new SourcePosition(
-                    position.source(),
-                    position.partition(),
-                    identity,
-                    position.offset(),
-                    position.watermark(),
-                    position.generation(),
-                    position.finalWatermark());
-            if (aligned.put(name, resolved) != null) {
+            if (aligned.put(name, position.withIdentity(identity)) != null) {
                 throw new StartupException("The state has two offsets for " + name);
             }
         }

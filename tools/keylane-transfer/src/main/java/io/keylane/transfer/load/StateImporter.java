@@ -12,6 +12,7 @@ import io.keylane.engine.worker.PartitionDiscovery;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.SourceRemovals;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
@@ -76,6 +77,11 @@ public final class StateImporter {
             this.positions = SourceAlignment.alignPositions(sourcePositions, discovered);
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
+        String conflict =
+                SourceRemovals.findConflict(positions, source.getCatalog(), graph.listSourceNames(), commandSchemas);
+        if (conflict != null) {
+            throw new StartupException(conflict);
         }
         this.replacesJob = replacesJob;
         this.guard = guard;

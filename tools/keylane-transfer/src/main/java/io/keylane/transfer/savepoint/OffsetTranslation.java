@@ -90,7 +90,8 @@ public record OffsetTranslation(boolean usesFingerprints, List<SourcePosition> e
                                     offset,
                                     position.watermark(),
                                     0,
-                                    position.finalWatermark()));
+                                    position.finalWatermark(),
+                                    position.isRemoved()));
                 });
             }
         });

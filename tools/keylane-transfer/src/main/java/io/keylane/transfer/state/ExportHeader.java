@@ -81,7 +81,8 @@ public record ExportHeader(
             @Nullable Long watermark,
             @Nullable Integer generation,
             @JsonInclude(Include.NON_NULL) @Nullable Long finalWatermark,
-            @JsonInclude(Include.NON_NULL) @Nullable Long endOffset) {
+            @JsonInclude(Include.NON_NULL) @Nullable Long endOffset,
+            @JsonInclude(Include.NON_NULL) @Nullable Boolean isRemoved) {
         boolean hasEnded() {
             return Objects.equals(watermark, Timer.END_OF_INPUT_MILLIS);
         }
@@ -138,7 +139,8 @@ public record ExportHeader(
                                 position.watermark(),
                                 position.generation() == 0 ? null : position.generation(),
                                 position.finalWatermark(),
-                                position.hasEnded() ? position.offset() : null))
+                                position.hasEnded() ? position.offset() : null,
+                                position.isRemoved() ? true : null))
                         .toList(),
                 watermarks.length,
                 minimum,
@@ -284,7 +286,8 @@ public record ExportHeader(
                     element.offset,
                     Objects.requireNonNullElse(element.watermark, defaultWatermark),
                     Objects.requireNonNullElse(element.generation, 0),
-                    element.finalWatermark));
+                    element.finalWatermark,
+                    Objects.requireNonNullElse(element.isRemoved, false)));
         }
         return positions;
     }

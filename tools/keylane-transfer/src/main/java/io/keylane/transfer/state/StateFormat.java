@@ -12,6 +12,7 @@ import io.keylane.node.StartupException;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.SourceRemovals;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import java.util.List;
@@ -164,6 +165,9 @@ public record StateFormat(
         listFormats(graph, stored);
         List<StateSchema> declared = StateSchema.describeGraph(graph);
         String conflict = stored.findUpgradeConflict(declared);
+        if (conflict == null) {
+            conflict = SourceRemovals.findConflict(checkpoint.positions(), stored, graph.listSourceNames(), declared);
+        }
         if (conflict != null) {
             throw new StartupException(conflict + " (with --dir, the option --confirm-removal)");
         }

@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader.membership;
 
 import io.keylane.coordinator.leader.context.LeaderContext;
+import io.keylane.coordinator.planning.PositionPlanner;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.EpochVector;
@@ -232,6 +233,7 @@ public final class WorkerRegistry {
 
     private static @Nullable String findUpgradeConflict(JobRecord job, WorkerRegistration registration) {
         String conflict = job.storedCatalog().findUpgradeConflict(registration.schemas());
+        conflict = conflict != null ? conflict : PositionPlanner.findUnconfirmedRemoval(job, registration);
         return conflict != null
                 ? conflict
                 : new OperatorConnections(

@@ -1,0 +1,235 @@
+package io.keylane.coordinator.planning;
+
+import io.keylane.api.connector.OffsetRange;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.DeclaredSource;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.SourceRemovals;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Matches a job's stored positions to the sources of the workers of its next attempt, which all run the same graph. */
+public final class PositionPlanner {
+    private final JobRecord job;
+    private final List<WorkerRegistration> workers;
+
+    /** By source and partition, the lowest offset at which a worker would start a new job. */
+    private final Map<String, Map<Integer, SourcePosition>> found;
+
+    /** By source and partition, the stored positions that the attempt keeps. */
+    private final Map<String, Map<Integer, SourcePosition>> stored;
+
+    /** Requires at least one worker. */
+    public PositionPlanner(JobRecord job, List<WorkerRegistration> workers) {
+        this.job = job;
+        this.workers = workers;
+        found = indexPositions(workers.stream()
+                .flatMap(worker -> worker.startPositions().stream())
+                .toList());
+        stored = indexPositions(job.recoveryPoint().positions());
+        stored.entrySet().removeIf(source -> isDiscarded(source.getKey(), source.getValue()));
+    }
+
+    /** Returns why {@code worker} may not run {@code job} without one of its sources, or null. */
+    public static @Nullable String findUnconfirmedRemoval(JobRecord job, WorkerRegistration worker) {
+        return SourceRemovals.findConflict(
+                job.listCheckpointedPositions(), job.storedCatalog(), worker.listSourceNames(), worker.schemas());
+    }
+
+    /** Returns why no attempt can start on these workers now, or null. */
+    public @Nullable Failure findFailure() {
+        // A worker may have been admitted before an import set the positions.
+        String removal = findUnconfirmedRemoval(job, workers.get(0));
+        Failure failure = removal == null ? findReplacedInput() : new Failure(true, removal, "", -1, -1);
+        return failure == null ? findUnknownStart() : failure;
+    }
+
+    List<SourcePosition> listStoredPositions() {
+        return stored.values().stream()
+                .flatMap(partitions -> partitions.values().stream())
+                .toList();
+    }
+
+    /** Returns the sources that no checkpoint has. */
+    List<String> listAddedSources() {
+        return found.keySet().stream()
+                .filter(source -> !stored.containsKey(source) || isUncheckpointed(source))
+                .toList();
+    }
+
+    /** Returns the position of each partition of the workers' sources. */
+    List<SourcePosition> resolvePositions() {
+        List<SourcePosition> positions = new ArrayList<>();
+        for (String source : workers.stream()
+                .flatMap(worker -> worker.listSourceNames().stream())
+                .distinct()
+                .toList()) {
+            Map<Integer, OffsetRange> ranges = indexRanges(source);
+            Map<Integer, SourcePosition> partitions = new TreeMap<>();
+            found.getOrDefault(source, Map.of())
+                    .forEach((partition, start) ->
+                            partitions.put(partition, resolveStart(start, ranges.get(partition))));
+            stored.getOrDefault(source, Map.of()).forEach((partition, position) -> {
+                OffsetRange range = ranges.get(partition);
+                boolean reopens = position.hasEnded() && range != null && range.endOffset() > position.offset();
+                partitions.put(partition, reopens ? position.reopenPartition() : position.withRemoval(false));
+            });
+            positions.addAll(partitions.values());
+        }
+        return positions;
+    }
+
+    /** A start such as "latest" applies only to a new job. Otherwise it would skip the records that were written while the job existed. */
+    private SourcePosition resolveStart(SourcePosition start, @Nullable OffsetRange range) {
+        boolean isNewJob = job.getCompleted().equals(CheckpointId.INITIAL)
+                && !job.isImported()
+                && (stored.isEmpty() || isUncheckpointed(start.source()));
+        long offset = start.offset();
+        if (stored.containsKey(start.source())) {
+            offset = 0;
+        } else if (!isNewJob && range != null && range.firstOffset() != PartitionOffset.UNKNOWN_OFFSET) {
+            offset = range.firstOffset();
+        }
+        return new SourcePosition(start.source(), start.partition(), start.identity(), offset, start.watermark());
+    }
+
+    /**
+     * Returns whether the version starts {@code source} anew: it lacks or changes a source that no checkpoint has, or it confirms that
+     * other input takes the name of a removed one. An unchanged source keeps its start: "latest" would skip the records since then.
+     */
+    private boolean isDiscarded(String source, Map<Integer, SourcePosition> partitions) {
+        WorkerRegistration worker = workers.get(0);
+        Map<Integer, SourcePosition> current = found.getOrDefault(source, Map.of());
+        if (isUncheckpointed(source)) {
+            return !worker.graphFingerprint().equals(job.attempt().graphFingerprint())
+                    && partitions.values().stream().anyMatch(position -> {
+                        SourcePosition start = current.get(position.partition());
+                        return start == null || !start.identity().equals(position.identity());
+                    });
+        } else if (current.isEmpty() || !worker.schemas().contains(StateSchema.confirmRemoval(source))) {
+            return false;
+        }
+        Set<String> identities =
+                current.values().stream().map(SourcePosition::identity).collect(Collectors.toSet());
+        return isRemoved(source)
+                && !identities.contains("")
+                && partitions.values().stream().noneMatch(position -> identities.contains(position.identity()));
+    }
+
+    private boolean isUncheckpointed(String source) {
+        return job.listUncheckpointedSources().contains(source);
+    }
+
+    private boolean isRemoved(String source) {
+        return job.listCheckpointedPositions().stream()
+                .anyMatch(position -> position.isRemoved() && position.source().equals(source));
+    }
+
+    /** Returns a fatal failure if a worker has found another input under the name of a stored one, otherwise null. */
+    private @Nullable Failure findReplacedInput() {
+        for (WorkerRegistration worker : workers) {
+            for (SourcePosition start : worker.startPositions()) {
+                SourcePosition position =
+                        stored.getOrDefault(start.source(), Map.of()).get(start.partition());
+                if (position != null && !position.matchesIdentity(start.identity())) {
+                    return createReplacementFailure(position, start.identity());
+                } else if (!stored.containsKey(start.source())) {
+                    Failure rename = findRenamedSource(worker, start);
+                    if (rename != null) {
+                        return rename;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private Failure createReplacementFailure(SourcePosition position, String identity) {
+        String message = ("The input of source='%s' was replaced: partition=%d has identity='%s', but the"
+                        + " checkpointed offset=%d belongs to identity='%s'")
+                .formatted(position.source(), position.partition(), identity, position.offset(), position.identity());
+        String remedy = isRemoved(position.source())
+                ? ". To read entirely other input under this removed source's name, discard its offsets with worker.confirmed-removals="
+                        + position.source()
+                : "";
+        return new Failure(true, message + remedy, position.source(), position.partition(), position.offset());
+    }
+
+    /** Refuses a new source that would read the input of a missing one again, unless either belongs to a backfill. */
+    private @Nullable Failure findRenamedSource(WorkerRegistration worker, SourcePosition added) {
+        if (StateSchema.isBackfillSource(worker.schemas(), added.source())) {
+            return null;
+        }
+        for (var source : stored.entrySet()) {
+            String name = source.getKey();
+            if (found.containsKey(name)
+                    || StateSchema.isBackfillSource(job.storedCatalog().schemas(), name)
+                    || worker.schemas().contains(StateSchema.confirmRemoval(name))) {
+                continue;
+            }
+            for (SourcePosition position : source.getValue().values()) {
+                if (position.identity().equals(added.identity())) {
+                    String message =
+                            ("source='%1$s' seems to be renamed to '%2$s', which would lose its offsets. Keep the name, or"
+                                            + " confirm the removal with worker.confirmed-removals=%1$s")
+                                    .formatted(name, added.source());
+                    return new Failure(true, message, added.source(), added.partition(), position.offset());
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns a transient failure if no worker knows where a new source starts, otherwise null. */
+    private @Nullable Failure findUnknownStart() {
+        for (SourcePosition position : resolvePositions()) {
+            if (position.isOffsetUnknown()) {
+                String message =
+                        "No worker has found the start offset of partition=%d of source='%s'; their logs name the cause"
+                                .formatted(position.partition(), position.source());
+                return new Failure(false, message, position.source(), -1, -1);
+            }
+        }
+        return null;
+    }
+
+    /** Keeps the range with the lowest first offset. */
+    private Map<Integer, OffsetRange> indexRanges(String source) {
+        Map<Integer, OffsetRange> ranges = new HashMap<>();
+        workers.stream()
+                .flatMap(worker -> worker.sources().stream())
+                .filter(declared -> declared.name().equals(source))
+                .map(DeclaredSource::ranges)
+                .flatMap(List::stream)
+                .forEach(declared -> ranges.merge(
+                        declared.partition(),
+                        declared.range(),
+                        (first, second) -> second.firstOffset() < first.firstOffset() ? second : first));
+        return ranges;
+    }
+
+    /** Groups by source, in order of appearance, and by partition, keeping the lowest offset. */
+    private static Map<String, Map<Integer, SourcePosition>> indexPositions(List<SourcePosition> positions) {
+        Map<String, Map<Integer, SourcePosition>> index = new LinkedHashMap<>();
+        for (SourcePosition position : positions) {
+            index.computeIfAbsent(position.source(), source -> new TreeMap<>())
+                    .merge(
+                            position.partition(),
+                            position,
+                            (first, second) -> second.offset() < first.offset() ? second : first);
+        }
+        return index;
+    }
+}

@@ -1,0 +1,155 @@
+package io.keylane.coordinator;
+
+import static io.keylane.coordinator.ScriptedWorker.SOURCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.connector.OffsetRange;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.state.ClusterState;
+import io.keylane.protocol.DeclaredSource.PartitionRange;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The positions at which a new version of a job continues. */
+final class StoredPositionTest {
+    private static final String ADDED = "added";
+    private static final long OLDEST_OFFSET = 3;
+    private static final long LATEST_OFFSET = 100;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 3);
+    private int versionCount;
+
+    @Test
+    void reopensOnlyEndedPartitionsWhoseEndIsRaised() {
+        startVersion(worker -> worker.hasInputEnded = true);
+        cluster.runUntil(cluster.getLeader().stopJob(null)::isDone, 5000);
+        List<SourcePosition> ended = cluster.getJob().recoveryPoint().positions();
+        assertThat(ended).allMatch(SourcePosition::hasEnded);
+
+        ScriptedWorker next = startVersion(worker -> worker.ranges = Map.of(
+                SOURCE,
+                List.of(
+                        new PartitionRange(0, new OffsetRange(0, OffsetRange.NO_END)),
+                        new PartitionRange(1, new OffsetRange(0, ended.get(1).offset() + 1)),
+                        new PartitionRange(2, new OffsetRange(0, ended.get(2).offset())))));
+
+        assertThat(listPositions(next, SOURCE)).map(SourcePosition::hasEnded).containsExactly(false, false, true, true);
+        assertThat(listPositions(next, SOURCE))
+                .map(SourcePosition::offset)
+                .isEqualTo(ended.stream().map(SourcePosition::offset).toList());
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RUNNING);
+    }
+
+    @ParameterizedTest(name = "isNewJob={0}")
+    @ValueSource(booleans = {true, false})
+    void appliesStartPositionOnlyToNewJob(boolean isNewJob) {
+        if (!isNewJob) {
+            startVersion(worker -> {});
+        }
+        assertThat(listPositions(startVersion(addSource("topic", 1)), ADDED))
+                .map(SourcePosition::offset)
+                .containsExactly(isNewJob ? LATEST_OFFSET : OLDEST_OFFSET);
+    }
+
+    @Test
+    void refusesVersionWithoutSourceUntilOneHasConfirmedItsRemoval() {
+        startVersion(addSource("topic", 1));
+        assertThat(startVersion(worker -> {}).refusal).endsWith("worker.confirmed-removals=added");
+        assertThat(startVersion(StoredPositionTest::confirmRemoval).refusal).isNull();
+
+        skipRecord(SOURCE, 1_000_000);
+        assertThat(ClusterState.fromBytes(cluster.log.getCommittedState().toBytes())
+                        .findJob("job")
+                        .recoveryPoint()
+                        .positions())
+                .filteredOn(SourcePosition::isRemoved)
+                .map(SourcePosition::source)
+                .containsExactly(ADDED);
+        assertThat(startVersion(worker -> {}).assignment).isNotNull();
+
+        assertThat(listPositions(startVersion(addSource("topic", 1)), ADDED))
+                .singleElement()
+                .matches(position -> position.offset() != OLDEST_OFFSET && !position.isRemoved());
+        assertThat(startVersion(worker -> {}).refusal).endsWith("worker.confirmed-removals=added");
+    }
+
+    @Test
+    void readsOtherInputUnderSourceNameOnlyAfterItsRemoval() {
+        startVersion(addSource("topic", 2));
+        startVersion(addSource("other-topic", 1).andThen(StoredPositionTest::confirmRemoval));
+        assertThat(getFailureMessage()).contains("was replaced");
+
+        startVersion(StoredPositionTest::confirmRemoval);
+        startVersion(addSource("other-topic", 1));
+        assertThat(getFailureMessage()).contains("was replaced").endsWith("worker.confirmed-removals=added");
+
+        ScriptedWorker next = startVersion(addSource("other-topic", 1).andThen(StoredPositionTest::confirmRemoval));
+        assertThat(listPositions(next, ADDED)).map(SourcePosition::offset).containsExactly(OLDEST_OFFSET);
+        assertThat(cluster.getJob().recoveryPoint().positions())
+                .noneMatch(position -> position.identity().equals("topic"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"topic", "other-topic"})
+    void keepsSkipOnlyForItsInput(String nextIdentity) {
+        startVersion(worker -> {});
+        startVersion(addSource("topic", 1).andThen(worker -> worker.isAcknowledging = false));
+        skipRecord(ADDED, OLDEST_OFFSET);
+
+        assertThat(startVersion(addSource(nextIdentity, 1)).assignment.skippedRecords())
+                .hasSize(nextIdentity.equals("topic") ? 1 : 0);
+    }
+
+    private void skipRecord(String source, long offset) {
+        var response = cluster.getLeader().skipRecord(null, source, 0, offset);
+        cluster.runUntil(response::isDone, 1000);
+        assertThat(response).isCompleted();
+    }
+
+    private String getFailureMessage() {
+        return Objects.requireNonNull(cluster.getJob().lifecycle().failure()).message();
+    }
+
+    private static void confirmRemoval(ScriptedWorker worker) {
+        worker.schemas = List.of(worker.schemas.get(0), StateSchema.confirmRemoval(ADDED));
+    }
+
+    /** Adds a source that starts at the latest offsets. */
+    private static Consumer<ScriptedWorker> addSource(String identity, int partitionCount) {
+        return worker -> {
+            worker.startPositions = Stream.concat(
+                            worker.startPositions.stream(),
+                            IntStream.range(0, partitionCount)
+                                    .mapToObj(index ->
+                                            new SourcePosition(ADDED, index, identity, LATEST_OFFSET, Long.MIN_VALUE)))
+                    .toList();
+            worker.ranges =
+                    Map.of(ADDED, List.of(new PartitionRange(0, new OffsetRange(OLDEST_OFFSET, OffsetRange.NO_END))));
+        };
+    }
+
+    private static List<SourcePosition> listPositions(ScriptedWorker worker, String source) {
+        return worker.assignment.partitions().stream()
+                .map(AssignedPartition::position)
+                .filter(position -> position.source().equals(source))
+                .toList();
+    }
+
+    private ScriptedWorker startVersion(Consumer<ScriptedWorker> configureWorker) {
+        ScriptedWorker worker = cluster.startWorker("worker-0");
+        worker.graphFingerprint = "version-" + versionCount++;
+        configureWorker.accept(worker);
+        cluster.runForMillis(15_000);
+        return worker;
+    }
+}
