@@ -31,6 +31,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     }
 
     @Override
+    public boolean isSequential() {
+        return source.isSequential();
+    }
+
+    @Override
     public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
         return source.discoverBoundaries(identity, partitionCount);
     }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -62,6 +63,8 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     /** Only these replace a merge, because a wrapper may not forward {@link #discoverBoundaries}. */
     private volatile List<PartitionBoundary> reportedBoundaries = List.of();
 
+    private final Map<PartitionBoundary, StaleProducerDetector> detectorsByBoundary = new ConcurrentHashMap<>();
+    private volatile String boundaryIdentity = "";
     private volatile int startPartitionCount;
     private volatile String boundaryFailure = "";
     private volatile boolean hasStartSearchFailed;
@@ -108,6 +111,44 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
+        if (!identity.equals(boundaryIdentity)
+                || reportedBoundaries.isEmpty()
+                || reportedBoundaries.get(reportedBoundaries.size() - 1).newPartitionCount() != partitionCount) {
+            readBoundaries(identity, partitionCount);
+        }
+        List<PartitionBoundary> boundaries = reportedBoundaries;
+        return IntStream.range(0, boundaries.size())
+                .mapToObj(index -> findStaleOffsets(
+                        boundaries.get(index),
+                        index + 1 < boundaries.size() ? boundaries.get(index + 1) : null,
+                        partitionCount))
+                .toList();
+    }
+
+    private PartitionBoundary findStaleOffsets(
+            PartitionBoundary boundary, @Nullable PartitionBoundary nextBoundary, int partitionCount) {
+        StaleProducerDetector detector = detectorsByBoundary.computeIfAbsent(
+                boundary, unused -> new StaleProducerDetector(boundary, getSwitchTimeoutMillis()));
+        PartitionBoundary formerResult = detector.getBoundary();
+        try {
+            // The records of a count that this lookup does not know would seem to be misplaced.
+            if (!detector.isFinished() && listPartitions().size() == partitionCount) {
+                detector.sampleKeys(new KeySampler(getClients(), topic, partitionCount), nextBoundary);
+            }
+        } catch (ConnectorException exception) {
+            // The next lookup repeats it.
+            LOGGER.warn("Cannot check the producers' partition count: {}", exception.getMessage());
+        }
+        if (formerResult.equals(boundary) && !detector.getBoundary().equals(boundary)) {
+            LOGGER.warn(
+                    "A producer of topic '{}' has kept partitionCount={} after a planned addition. One task merges its unread records",
+                    topic,
+                    boundary.getFormerPartitionCount());
+        }
+        return detector.getBoundary();
+    }
+
+    private void readBoundaries(String identity, int partitionCount) {
         var identifiedTopic = new Fetcher.Topic(properties, topic, identity);
         startPartitionCount = startPartitionCount == 0 ? partitionCount : startPartitionCount;
         boolean hasGrown = partitionCount > startPartitionCount;
@@ -121,7 +162,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
             throw exception;
         }
         boundaryFailure = "";
-        return reportedBoundaries;
+        boundaryIdentity = identity;
     }
 
     @Override
@@ -401,7 +442,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
         /**
          * Declares the lower partition counts with which any input of a new job was or will be written; no argument declares that there
-         * are none. The job begins with a merge unless each ended in a planned addition. Without this call, a sample of keys decides.
+         * are none. The job begins with a merge unless each ended in a planned addition. Without this call, it merges unless a sample of keys matches a default partitioner.
          */
         public Builder setFormerPartitionCounts(int... counts) {
             if (Arrays.stream(counts).anyMatch(count -> count < 1)) {

@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -16,9 +17,7 @@ final class KeySample {
     final int partition;
     final long startOffset;
     private final Limits limits;
-    private final Map<Long, Long> firstTimestampsByKey = new HashMap<>();
-    private long firstOffset = -1;
-    private long firstTimestamp;
+    private final Map<Long, Long> lastOffsetsByKey = new HashMap<>();
     private int recordCount;
     private long byteCount;
 
@@ -29,21 +28,17 @@ final class KeySample {
     }
 
     /** Returns whether the sample needs more records. */
-    boolean addBatch(RecordBatch batch) {
+    boolean addBatch(RecordBatch batch, long endOffset) {
         try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
             while (!batch.isControlBatch() && !isComplete() && records.hasNext()) {
                 Record record = records.next();
-                if (record.offset() < startOffset) {
+                if (record.offset() < startOffset || record.offset() >= endOffset) {
                     continue;
                 }
-                if (recordCount++ == 0) {
-                    firstOffset = record.offset();
-                    firstTimestamp = record.timestamp();
-                }
+                recordCount++;
                 byteCount += record.sizeInBytes();
                 if (record.hasKey()) {
-                    firstTimestampsByKey.putIfAbsent(
-                            KeyPlacement.computeHashes(Utils.toArray(record.key())), record.timestamp());
+                    lastOffsetsByKey.put(KeyPlacement.computeHashes(Utils.toArray(record.key())), record.offset());
                 }
             }
         }
@@ -57,25 +52,23 @@ final class KeySample {
 
     /** Counts the records if none has a key. */
     int countKeys() {
-        return firstTimestampsByKey.isEmpty() ? recordCount : firstTimestampsByKey.size();
-    }
-
-    long countKeysBefore(long timestamp) {
-        return firstTimestampsByKey.values().stream()
-                .filter(first -> first < timestamp)
-                .count();
+        return lastOffsetsByKey.isEmpty() ? recordCount : lastOffsetsByKey.size();
     }
 
     Set<Long> getKeys() {
-        return firstTimestampsByKey.keySet();
+        return lastOffsetsByKey.keySet();
     }
 
-    /** Returns -1 without a record. */
-    long getFirstOffset() {
-        return firstOffset;
+    /** Returns whether {@code placement} selects this partition for each key. */
+    boolean matchesPlacement(KeyPlacement placement, int partitionCount) {
+        return getKeys().stream().allMatch(key -> placement.selectPartition(key, partitionCount) == partition);
     }
 
-    long getFirstTimestamp() {
-        return firstTimestamp;
+    /** Returns the offset after the last record whose key is {@code isSelected}, or 0. */
+    long findEndOffset(LongPredicate isSelected) {
+        return lastOffsetsByKey.entrySet().stream()
+                .filter(entry -> isSelected.test(entry.getKey()))
+                .mapToLong(entry -> entry.getValue() + 1)
+                .reduce(0, Math::max);
     }
 }

@@ -76,6 +76,8 @@ class PartitionAdditionTest extends BrokerFixture {
 
     @Test
     void givesNewJobAllBoundariesInsteadOfMerge() throws Exception {
+        createEmptyTopic(2);
+        produceHashedRound(2);
         PartitionBoundary first = addPartitions(3);
         produceRound(3, "key", 0, "between");
         PartitionBoundary second = addPartitions(4);
@@ -84,7 +86,10 @@ class PartitionAdditionTest extends BrokerFixture {
         assertThat(source.discoverKeyMovement())
                 .as("without discoverBoundaries")
                 .isEqualTo(KeyMovement.POSSIBLY_MOVED);
-        assertThat(addPartitions(4)).isEqualTo(second).isEqualTo(new PartitionBoundary(List.of(100L, 100L, 40L), 4));
+        assertThat(addPartitions(4))
+                .isEqualTo(second)
+                .isEqualTo(new PartitionBoundary(
+                        List.of(first.offsets().get(0) + 40, first.offsets().get(1) + 40, 40L), 4));
         assertThat(discoverBoundaries(3)).containsExactly(first);
         assertThat(discoverBoundaries(4)).containsExactly(first, second);
         assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
@@ -149,10 +154,9 @@ class PartitionAdditionTest extends BrokerFixture {
     }
 
     @Test
-    void samplesCustomPartitionerInFewRequestsWithoutMerge() throws Exception {
+    void samplesDefaultPartitionerInFewRequestsWithoutMerge() throws Exception {
         createEmptyTopic(60);
-        produceRound(60, "key", 0, "first");
-        produceRound(60, "key", 60_000, "second");
+        produceHashedRound(60);
         source = KafkaSource.builder(
                         createClusterBuilder(broker.getProxy().getAddress()).build(), topic)
                 .build();
@@ -164,6 +168,8 @@ class PartitionAdditionTest extends BrokerFixture {
 
     @Test
     void repeatsSampleAfterUnknownServerError() throws Exception {
+        createEmptyTopic(3);
+        produceHashedRound(3);
         source = KafkaSource.builder(
                         createClusterBuilder(broker.getProxy().getAddress()).build(), topic)
                 .build();
@@ -188,15 +194,56 @@ class PartitionAdditionTest extends BrokerFixture {
         assertThat(movement.get()).isEqualTo(KeyMovement.ON_ADDITION);
     }
 
-    /** The evidence is a key in two partitions, a late first record, and an empty last partition. */
+    /** Neither disjoint keys nor timestamps rule an addition out. */
     @ParameterizedTest
-    @CsvSource({"3, key, 0", "3, other, 60000", "2, key, 0"})
+    @CsvSource({"3, key, 0", "3, other, 60000", "3, other, 0", "3, other, -60000", "2, key, 0"})
     void detectsUnplannedAdditionWithCustomPartitioner(int producerPartitionCount, String keyPrefix, long delayMillis)
             throws Exception {
         addUnplannedPartitions(3);
         produceRound(producerPartitionCount, keyPrefix, delayMillis, "after");
 
         assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.POSSIBLY_MOVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsRecordsWithFormerCountBeyondBoundary(boolean isPartitionerDefault) throws Exception {
+        if (isPartitionerDefault) {
+            topic += "-hashed";
+            createEmptyTopic(2);
+            produceHashedRound(2);
+        }
+        PartitionBoundary boundary = addPartitions(4);
+        for (int producerPartitionCount : new int[] {2, 4}) {
+            if (isPartitionerDefault) {
+                produceHashedRound(producerPartitionCount);
+            } else {
+                produceRound(producerPartitionCount, "key", 0, "after");
+            }
+        }
+
+        List<Long> staleOffsets = discoverBoundaries(4).get(0).staleOffsets();
+
+        assertThat(staleOffsets).hasSize(2);
+        for (int partition = 0; partition < 2; partition++) {
+            long offset = boundary.offsets().get(partition);
+            assertThat(staleOffsets.get(partition)).isBetween(offset + 1, 2 * offset);
+        }
+    }
+
+    @Test
+    void reportsProducerWithFormerCountWhileItWrites() throws Exception {
+        createEmptyTopic(3);
+        produceHashedRound(3);
+        PartitionBoundary boundary = addPartitions(4);
+        produceHashedRound(4);
+        assertThat(discoverBoundaries(4)).containsExactly(boundary);
+
+        produceHashedRound(3);
+        assertThat(discoverBoundaries(4).get(0).staleOffsets()).containsOnly(PartitionBoundary.END_OF_PARTITION);
+
+        produceHashedRound(4);
+        assertThat(discoverBoundaries(4).get(0).staleOffsets()).hasSize(3).allMatch(offset -> offset < 3 * KEY_COUNT);
     }
 
     @Test
@@ -258,6 +305,14 @@ class PartitionAdditionTest extends BrokerFixture {
         broker.createTopic(new NewTopic(topic, partitionCount, (short) 1).configs(Map.of("retention.ms", "-1")));
         source = KafkaSource.builder(cluster, topic).build();
         assertThat(source.discoverPartitions()).hasSize(partitionCount);
+    }
+
+    private void produceHashedRound(int partitionCount) throws Exception {
+        broker.produceRecords(IntStream.range(0, KEY_COUNT)
+                .mapToObj(index -> "key" + index)
+                .map(key -> new ProducerRecord<>(
+                        topic, RecordPartitioner.hashKey(key.getBytes(UTF_8), partitionCount), key, "value"))
+                .toList());
     }
 
     private void produceRound(int partitionCount, String keyPrefix, long delayMillis, String value) throws Exception {

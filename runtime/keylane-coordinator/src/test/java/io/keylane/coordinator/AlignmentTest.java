@@ -126,6 +126,65 @@ final class AlignmentTest {
         cluster.runUntil(() -> cluster.getJob().attempt().workers().size() == 3, 2000);
     }
 
+    @Test
+    void mergesBeyondBoundaryUntilMergeFinishesIfProducerHasKeptFormerCount() {
+        startWorkers(4);
+        startWorkers(6, new PartitionBoundary(FIRST.offsets(), 6, Collections.nCopies(4, 3500L)));
+        assertAlignment(4, FIRST);
+        awaitBoundary(FIRST);
+        assertAlignment(1);
+
+        cluster.runUntil(
+                () -> cluster.getJob().recoveryPoint().positions().get(0).offset() > 3500, TIMEOUT_MILLIS);
+        startWorkers(6, new PartitionBoundary(FIRST.offsets(), 6, Collections.nCopies(4, 3500L)));
+        assertAlignment(1);
+        workers.get(0).alignments = Map.of(SOURCE, new AlignmentReport(true, null, false));
+        cluster.runForMillis(1000);
+        assertAlignment(4);
+    }
+
+    @Test
+    void startsMergeOnceWorkerFindsProducerWithFormerCount() {
+        List<Long> offsets = Collections.nCopies(4, 0L);
+        startWorkers(6, new PartitionBoundary(offsets, 6));
+        assertAlignment(4);
+
+        workers.get(0).boundaries = Map.of(
+                SOURCE,
+                List.of(new PartitionBoundary(offsets, 6, Collections.nCopies(4, PartitionBoundary.END_OF_PARTITION))));
+        cluster.getLeader().handleMessage("worker-0", workers.get(0).createRegistration());
+        cluster.runForMillis(2000);
+
+        assertAlignment(1);
+    }
+
+    /** The boundary of a hybrid source names a lower count if its live keys may have moved. */
+    @Test
+    void keepsMergeIfLaterWorkerNamesHigherCountForSameBoundary() {
+        var uncertain = new PartitionBoundary(FIRST.offsets(), 5);
+        startWorkers(8, uncertain);
+        startWorkers(8, new PartitionBoundary(FIRST.offsets(), 8));
+        assertAlignment(4, uncertain);
+        awaitBoundary(uncertain);
+        assertAlignment(1);
+
+        startWorkers(8, new PartitionBoundary(FIRST.offsets(), 8));
+        assertAlignment(1);
+    }
+
+    @Test
+    void waitsAfterCommandUntilWorkerHasSeenAllPartitions() {
+        startWorkers(6, FIRST);
+        startWorkers(4);
+        cluster.runUntil(cluster.getLeader().skipRecord(null, SOURCE, 0, 1_000_000)::isDone, 1000);
+        cluster.runForMillis(5000);
+        assertThat(cluster.getJob().attempt().workers()).isEmpty();
+        assertThat(cluster.getStatus().failure().message()).contains("only 4 of the 6 partitions");
+
+        startWorkers(6, FIRST);
+        assertAlignment(4, FIRST);
+    }
+
     private void startWorkers(int partitionCount, PartitionBoundary... boundaries) {
         workers = cluster.startWorkers();
         for (ScriptedWorker worker : workers) {

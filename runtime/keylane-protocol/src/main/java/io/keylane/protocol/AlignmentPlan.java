@@ -43,8 +43,7 @@ public record AlignmentPlan(List<PartitionBoundary> boundaries, boolean isMerged
 
     /** Returns whether the attempt reads the history of a hybrid source. */
     public boolean readsHistory() {
-        return !boundaries.isEmpty()
-                && getOffsetLimit(countReadPartitions(0) - 1) == PartitionBoundary.END_OF_PARTITION;
+        return !boundaries.isEmpty() && boundaries.get(0).endsHistory();
     }
 
     public long getOffsetLimit(int partition) {

@@ -24,6 +24,7 @@ public final class HybridSource<T> implements Source<T> {
     private final List<Long> liveStartOffsets;
     private ReaderAlignment alignment = ReaderAlignment.UNORDERED;
     private volatile @Nullable List<PartitionOffset> historyPartitions;
+    private volatile @Nullable KeyMovement liveMovement;
 
     private HybridSource(Source<T> history, Source<T> live, List<Long> liveStartOffsets) {
         if (liveStartOffsets.isEmpty() || liveStartOffsets.stream().anyMatch(offset -> offset < 0)) {
@@ -92,32 +93,61 @@ public final class HybridSource<T> implements Source<T> {
     public List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
         int historyCount = getHistoryPartitions().size();
         List<PartitionBoundary> boundaries = new ArrayList<>();
-        List<Long> historyEnds = Collections.nCopies(historyCount, PartitionBoundary.END_OF_PARTITION);
-        int firstLiveCount = liveStartOffsets.size();
-        for (PartitionBoundary boundary :
-                live.discoverBoundaries(live.listPartitions().get(0).identity(), partitionCount - historyCount)) {
-            if (followsHistory(boundary)) {
-                firstLiveCount = Math.min(firstLiveCount, boundary.getFormerPartitionCount());
-                boundaries.add(new PartitionBoundary(
-                        Stream.concat(historyEnds.stream(), boundary.offsets().stream())
-                                .toList(),
-                        historyCount + boundary.newPartitionCount()));
-            }
+        if (historyCount > 0) {
+            boundaries.addAll(
+                    history.discoverBoundaries(getHistoryPartitions().get(0).identity(), historyCount));
         }
-        boundaries.add(0, new PartitionBoundary(historyEnds, historyCount + firstLiveCount));
+        List<Long> historyEnds = Collections.nCopies(historyCount, PartitionBoundary.END_OF_PARTITION);
+        List<PartitionBoundary> liveBoundaries =
+                live.discoverBoundaries(live.listPartitions().get(0).identity(), partitionCount - historyCount).stream()
+                        .filter(this::followsHistory)
+                        .toList();
+        // A count of 1 stands for unknown former counts, and makes one task merge the live partitions.
+        int firstLiveCount = getLiveMovement() == KeyMovement.POSSIBLY_MOVED
+                ? 1
+                : liveBoundaries.stream()
+                        .mapToInt(PartitionBoundary::getFormerPartitionCount)
+                        .reduce(liveStartOffsets.size(), Math::min);
+        boundaries.add(new PartitionBoundary(historyEnds, historyCount + firstLiveCount));
+        for (PartitionBoundary boundary : liveBoundaries) {
+            boundaries.add(new PartitionBoundary(
+                    concatOffsets(historyEnds, boundary.offsets()),
+                    historyCount + boundary.newPartitionCount(),
+                    boundary.staleOffsets().isEmpty()
+                            ? List.of()
+                            : concatOffsets(historyEnds, boundary.staleOffsets())));
+        }
         return boundaries;
+    }
+
+    private static List<Long> concatOffsets(List<Long> first, List<Long> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    /** Must follow a lookup of the live source's boundaries. It describes the input at the worker's start. */
+    private KeyMovement getLiveMovement() {
+        KeyMovement movement = liveMovement;
+        if (movement == null) {
+            movement = live.discoverKeyMovement();
+            liveMovement = movement;
+        }
+        return movement;
     }
 
     private boolean followsHistory(PartitionBoundary boundary) {
         return boundary.newPartitionCount() > liveStartOffsets.size()
                 || IntStream.range(0, boundary.getFormerPartitionCount())
-                        .anyMatch(partition -> boundary.offsets().get(partition) > liveStartOffsets.get(partition));
+                        .anyMatch(partition -> boundary.offsets().get(partition) > liveStartOffsets.get(partition)
+                                || (!boundary.staleOffsets().isEmpty()
+                                        && boundary.staleOffsets().get(partition) > liveStartOffsets.get(partition)));
     }
 
-    /** One task reads the partitions before the first boundary if keys may have moved between them. */
+    /** One task reads the partitions before the first boundary if keys may have moved between them. That boundary describes the live ones. */
     @Override
     public KeyMovement discoverKeyMovement() {
-        return history.isSequential() ? KeyMovement.POSSIBLY_MOVED : KeyMovement.ON_ADDITION;
+        return history.isSequential() || history.discoverKeyMovement() == KeyMovement.POSSIBLY_MOVED
+                ? KeyMovement.POSSIBLY_MOVED
+                : KeyMovement.ON_ADDITION;
     }
 
     @Override
@@ -129,6 +159,7 @@ public final class HybridSource<T> implements Source<T> {
     public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
         List<PartitionOffset> liveOffsets = selectLiveOffsets(partitions);
         if (liveOffsets.size() < partitions.size()) {
+            history.setAlignment(alignment);
             // Only a warm-up has both kinds.
             return history.openReader(partitions.subList(0, partitions.size() - liveOffsets.size()), wakeUp);
         }
@@ -141,7 +172,8 @@ public final class HybridSource<T> implements Source<T> {
 
     @Override
     public String describeOutage() {
-        return live.describeOutage();
+        String outage = live.describeOutage();
+        return outage.isEmpty() ? history.describeOutage() : outage;
     }
 
     @Override

@@ -33,7 +33,7 @@ public interface Source<T> {
 
     /**
      * Returns the planned additions of the input {@code identity} up to {@code partitionCount} partitions, ascending. It is called when a
-     * worker starts, and when it has discovered more partitions. May block. Readers must obey {@link ReaderAlignment#getOffsetLimit}.
+     * worker starts, when it has discovered more partitions, and periodically once there is an addition. May block. Readers must obey {@link ReaderAlignment#getOffsetLimit}.
      */
     default List<PartitionBoundary> discoverBoundaries(String identity, int partitionCount) {
         return List.of();

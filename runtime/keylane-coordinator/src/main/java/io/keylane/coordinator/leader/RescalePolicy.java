@@ -92,6 +92,9 @@ final class RescalePolicy {
         if (job.attempt().alignments().keySet().stream().anyMatch(source -> hasReachedBoundary(job, source))) {
             return "the input has reached a planned addition of partitions";
         }
+        if (AttemptPlanner.needsMerge(job, registrations)) {
+            return "a producer has kept the partition count before a planned addition";
+        }
         List<String> mergedSources = job.attempt().listMergedSources();
         if (mergedSources.stream().anyMatch(tracker::isAlignmentFinished)) {
             return "the input is past the keys that added partitions have moved";

@@ -3,12 +3,14 @@ package io.keylane.coordinator.planning;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.coordinator.state.Attempt;
+import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -73,19 +75,30 @@ final class AlignmentPlanner {
                                         .toList(),
                                 source));
         counts.remove(0);
+        // An import may start beyond the end of a history, whose boundary says whether live keys may have moved.
         if (hasUnknownHistory(source)
-                && workers.stream().anyMatch(worker -> worker.mayHaveMovedKeys(source, partitionCount, boundaries))) {
+                && (boundaries.stream()
+                                .anyMatch(boundary -> boundary.endsHistory() && isPassed(source, positions, boundary))
+                        || workers.stream()
+                                .anyMatch(worker -> worker.mayHaveMovedKeys(source, partitionCount, boundaries)))) {
             counts.add(1);
         }
         List<PartitionBoundary> pending = new ArrayList<>();
+        List<PartitionBoundary> violations = listViolatedBoundaries(source, workers);
         for (PartitionBoundary boundary : boundaries) {
-            if (AlignmentPlan.countRemainingOffsets(source, positions, boundary.offsets()) > 0) {
+            int formerCount = boundary.getFormerPartitionCount();
+            if (!isPassed(source, positions, boundary)) {
                 pending.add(boundary);
-                counts.add(boundary.getFormerPartitionCount());
-            } else if (counts.removeIf(count -> count < boundary.newPartitionCount())) {
+                counts.add(formerCount);
+            } else if (violations.stream()
+                            .noneMatch(violated -> violated.offsets().equals(boundary.offsets()))
+                    && counts.removeIf(count -> count <= formerCount)) {
                 counts.add(boundary.newPartitionCount());
             }
         }
+        violations.stream()
+                .filter(violated -> hasUnreadStaleRecords(source, positions, violated))
+                .forEach(violated -> counts.add(violated.getFormerPartitionCount()));
         counts.tailSet(partitionCount).clear();
         if (!counts.isEmpty()) {
             int readCount = pending.isEmpty() ? partitionCount : pending.get(0).getFormerPartitionCount();
@@ -101,14 +114,46 @@ final class AlignmentPlanner {
         }
     }
 
-    /** The worker that has registered a boundary of {@code former} may be gone. */
+    /** Returns whether the attempt of {@code job} reads in parallel beyond a boundary, where a producer has kept the former count. */
+    static boolean needsMerge(JobRecord job, List<WorkerRegistration> workers, String source) {
+        AlignmentPlan plan = job.attempt().getAlignment(source);
+        return !plan.isMerged()
+                && listViolatedBoundaries(source, workers).stream()
+                        .anyMatch(
+                                violated -> violated.newPartitionCount() <= plan.countReadPartitions(Integer.MAX_VALUE)
+                                        && hasUnreadStaleRecords(
+                                                source, job.recoveryPoint().positions(), violated));
+    }
+
+    private static List<PartitionBoundary> listViolatedBoundaries(String source, List<WorkerRegistration> workers) {
+        return streamRegisteredBoundaries(source, workers)
+                .filter(boundary -> !boundary.staleOffsets().isEmpty())
+                .toList();
+    }
+
+    private static Stream<PartitionBoundary> streamRegisteredBoundaries(
+            String source, List<WorkerRegistration> workers) {
+        return workers.stream().flatMap(worker -> worker.boundaries().getOrDefault(source, List.of()).stream());
+    }
+
+    private static boolean isPassed(String source, List<SourcePosition> positions, PartitionBoundary boundary) {
+        return AlignmentPlan.countRemainingOffsets(source, positions, boundary.offsets()) == 0;
+    }
+
+    private static boolean hasUnreadStaleRecords(
+            String source, List<SourcePosition> positions, PartitionBoundary boundary) {
+        return AlignmentPlan.countRemainingOffsets(source, positions, boundary.staleOffsets()) > 0;
+    }
+
+    /** The worker that has registered a boundary of {@code former} may be gone. If workers disagree on a count, the lowest holds. */
     private List<PartitionBoundary> listBoundaries(String source, AlignmentPlan former, int partitionCount) {
-        return Stream.concat(
-                        former.boundaries().stream(),
-                        workers.stream()
-                                .flatMap(worker -> worker.boundaries().getOrDefault(source, List.of()).stream()))
+        Map<List<Long>, Integer> countsByOffsets = new LinkedHashMap<>();
+        Stream.concat(former.boundaries().stream(), streamRegisteredBoundaries(source, workers))
                 .filter(boundary -> boundary.newPartitionCount() <= partitionCount)
-                .distinct()
+                .forEach(
+                        boundary -> countsByOffsets.merge(boundary.offsets(), boundary.newPartitionCount(), Math::min));
+        return countsByOffsets.entrySet().stream()
+                .map(entry -> new PartitionBoundary(entry.getKey(), entry.getValue()))
                 .sorted(Comparator.comparingInt(PartitionBoundary::newPartitionCount))
                 .toList();
     }

@@ -28,6 +28,13 @@ public final class AttemptPlanner {
                 && new PositionPlanner(job, workers).resolvePositions().size() > partitionCount;
     }
 
+    /** Returns whether a new attempt would merge a source, because a producer has kept the partition count before a planned addition. */
+    public static boolean needsMerge(JobRecord job, List<WorkerRegistration> workers) {
+        return !workers.isEmpty()
+                && workers.get(0).alignedSources().stream()
+                        .anyMatch(source -> AlignmentPlanner.needsMerge(job, workers, source));
+    }
+
     /**
      * Requires at least one worker, and at most as many tasks as key groups.
      *

@@ -53,7 +53,8 @@ public final class PositionPlanner {
         // A worker may have been admitted before an import set the positions.
         String removal = findUnconfirmedRemoval(job, workers.get(0));
         Failure failure = removal == null ? findReplacedInput() : new Failure(true, removal, "", -1, -1);
-        return failure == null ? findUnknownStart() : failure;
+        failure = failure == null ? findUnknownStart() : failure;
+        return failure == null ? findUninspectedSource() : failure;
     }
 
     List<SourcePosition> listStoredPositions() {
@@ -200,6 +201,26 @@ public final class PositionPlanner {
                         "No worker has found the start offset of partition=%d of source='%s'; their logs name the cause"
                                 .formatted(position.partition(), position.source());
                 return new Failure(false, message, position.source(), -1, -1);
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Returns a transient failure if a command has set positions of partitions that no worker has seen yet, otherwise null. Their addition
+     * may have a boundary, which the stored state does not include.
+     */
+    private @Nullable Failure findUninspectedSource() {
+        if (!job.attempt().workers().isEmpty()) {
+            return null;
+        }
+        for (String source : workers.get(0).alignedSources()) {
+            int storedCount = stored.getOrDefault(source, Map.of()).size();
+            int foundCount = found.getOrDefault(source, Map.of()).size();
+            if (foundCount < storedCount) {
+                String message = "The workers have found only %d of the %d partitions of source='%s' so far"
+                        .formatted(foundCount, storedCount, source);
+                return new Failure(false, message, source, -1, -1);
             }
         }
         return null;

@@ -9,7 +9,6 @@ import io.keylane.api.graph.Operation;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
-import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Periodically looks for source and sink partitions that one attempt does not use. A failed lookup is repeated after
+ * Periodically looks for source and sink partitions that one attempt does not use, or that a worker without an attempt has not registered. A failed lookup is repeated after
  * the same interval, and affects no other connector. Thread ownership: the main loop; the blocking lookups run on a loop of their own.
  */
 public final class PartitionDiscovery {
@@ -41,9 +40,10 @@ public final class PartitionDiscovery {
     private final EventLoop mainLoop;
     private final EventLoop blockingLoop;
     private final Map<String, Integer> assignedCounts;
+    private final Map<String, List<PartitionBoundary>> registeredBoundaries;
     private final boolean includesSources;
 
-    /** Those of the sources that have grown since the worker started. */
+    /** Those that a lookup of this object has returned. */
     private final Map<String, List<PartitionBoundary>> foundBoundaries = new TreeMap<>();
 
     /** By source, the partition count at its last lookup of boundaries. Only the blocking loop uses it. */
@@ -58,14 +58,15 @@ public final class PartitionDiscovery {
     PartitionDiscovery(
             WorkerContext context,
             EventLoop blockingLoop,
-            ControlMessage.Assignment assignment,
+            List<SourcePosition> assignedPositions,
+            Map<String, Integer> assignedCounts,
+            Map<String, List<PartitionBoundary>> registeredBoundaries,
             boolean includesSources) {
         this.includesSources = includesSources;
-        this.assignedCounts = assignment.sinkPartitionCounts();
+        this.assignedCounts = assignedCounts;
         this.context = context;
-        this.assignedPositions = assignment.partitions().stream()
-                .map(AssignedPartition::position)
-                .toList();
+        this.assignedPositions = assignedPositions;
+        this.registeredBoundaries = registeredBoundaries;
         this.mainLoop = context.environment().getMainLoop();
         this.blockingLoop = blockingLoop;
     }
@@ -136,8 +137,8 @@ public final class PartitionDiscovery {
     private void scheduleLookup() {
         mainLoop.schedule(context.settings().discoveryIntervalNanos(), () -> {
             if (!isClosed) {
-                if (includesSources || lacksBoundaries()) {
-                    startSourceLookup();
+                if (includesSources || lacksBoundaries() || hasStaleProducer()) {
+                    repeatSourceLookup();
                 }
                 blockingLoop.execute(this::lookUpSinkPartitions);
             }
@@ -146,16 +147,37 @@ public final class PartitionDiscovery {
 
     /** Has no effect while a lookup runs, or after one has found new partitions. */
     void startSourceLookup() {
-        if (!isSourceLookupRunning && extendedPositions == null) {
-            isSourceLookupRunning = true;
-            blockingLoop.execute(this::lookUpSourcePartitions);
+        if (extendedPositions == null) {
+            repeatSourceLookup();
         }
+    }
+
+    private void repeatSourceLookup() {
+        if (!isSourceLookupRunning) {
+            isSourceLookupRunning = true;
+            Set<String> grownSources = listBoundaries().entrySet().stream()
+                    .filter(entry -> !entry.getValue().stream().allMatch(PartitionBoundary::endsHistory))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
+            blockingLoop.execute(() -> lookUpSourcePartitions(grownSources));
+        }
+    }
+
+    private Map<String, List<PartitionBoundary>> listBoundaries() {
+        Map<String, List<PartitionBoundary>> boundaries = new TreeMap<>(registeredBoundaries);
+        boundaries.putAll(foundBoundaries);
+        return boundaries;
+    }
+
+    /** The job merges until each worker that has found such a producer has seen it stop. */
+    private boolean hasStaleProducer() {
+        return listBoundaries().values().stream().flatMap(List::stream).anyMatch(boundary -> boundary.staleOffsets()
+                .contains(PartitionBoundary.END_OF_PARTITION));
     }
 
     /** Returns {@code registration} with the new partitions and boundaries, or null if none is new. */
     ControlMessage.@Nullable WorkerRegistration extendRegistration(ControlMessage.WorkerRegistration registration) {
-        Map<String, List<PartitionBoundary>> boundaries = new TreeMap<>(registration.boundaries());
-        boundaries.putAll(foundBoundaries);
+        Map<String, List<PartitionBoundary>> boundaries = listBoundaries();
         return extendedPositions == null && extendedCounts == null && boundaries.equals(registration.boundaries())
                 ? null
                 : registration.withPartitions(
@@ -182,15 +204,16 @@ public final class PartitionDiscovery {
         });
     }
 
-    /** Runs on the blocking loop. */
-    private void lookUpSourcePartitions() {
+    /** Runs on the blocking loop. The boundaries of {@code grownSources} are inspected again, for their stale offsets. */
+    private void lookUpSourcePartitions(Set<String> grownSources) {
         List<SourcePosition> positions = new ArrayList<>();
         Map<String, List<PartitionBoundary>> boundaries = new TreeMap<>();
         for (Operation.Read<?> read : context.job().discoveryGraph().getOperations(Operation.Read.class)) {
             runLookup(() -> {
                 List<SourcePosition> found = toPositions(read, read.source().listPartitions());
                 // Partitions that are registered without their boundary would start a merge.
-                if (found.size() > inspectedCounts.computeIfAbsent(read.name(), this::countInitialPartitions)) {
+                if (found.size() > inspectedCounts.computeIfAbsent(read.name(), this::countInitialPartitions)
+                        || grownSources.contains(read.name())) {
                     boundaries.put(read.name(), discoverBoundaries(read, found));
                     inspectedCounts.put(read.name(), found.size());
                 }
@@ -217,8 +240,12 @@ public final class PartitionDiscovery {
                 assignedPositions.stream().map(PartitionKey::new).collect(Collectors.toSet());
         List<SourcePosition> newPositions = positions.stream()
                 .filter(position -> !assignedKeys.contains(new PartitionKey(position)))
+                .map(position -> new SourcePosition(
+                        position.source(), position.partition(), position.identity(), 0, Long.MIN_VALUE))
                 .toList();
-        if (!newPositions.isEmpty()) {
+        if (assignedPositions.size() + newPositions.size()
+                > Objects.requireNonNullElse(extendedPositions, assignedPositions)
+                        .size()) {
             LOG.info("The sources have {} new partitions, which a later attempt reads", newPositions.size());
 
             extendedPositions = Stream.concat(assignedPositions.stream(), newPositions.stream())

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -79,6 +80,9 @@ public final class Worker implements MessageHandler {
 
     /** Counted in heartbeats, so that a pause of the process does not count. */
     private long closingNanos;
+
+    /** The time without a discovery, likewise. */
+    private long idleNanos;
 
     private String loggedOutage = "";
     private boolean isClosed;
@@ -387,15 +391,40 @@ public final class Worker implements MessageHandler {
     }
 
     private void startDiscovery(ControlMessage.Assignment assignment) {
-        if (discovery != null) {
-            discovery.close();
-        }
+        closeDiscovery();
         discovery = new PartitionDiscovery(
                 context,
                 getDiscoveryLoop(),
-                assignment,
+                assignment.partitions().stream()
+                        .map(ControlMessage.AssignedPartition::position)
+                        .toList(),
+                assignment.sinkPartitionCounts(),
+                registration.boundaries(),
                 assignment.workers().get(0).incarnation() == registration.incarnation());
         discovery.start();
+    }
+
+    /** A worker may wait for long, as for an import, whose offsets may then name partitions and precede boundaries that it has not seen. */
+    private void startIdleDiscoveryIfDue() {
+        idleNanos = discovery == null ? idleNanos + context.settings().reportIntervalNanos() : 0;
+        if (idleNanos >= context.settings().discoveryIntervalNanos()) {
+            discovery = new PartitionDiscovery(
+                    context,
+                    getDiscoveryLoop(),
+                    registration.startPositions(),
+                    registration.sinkPartitionCounts(),
+                    registration.boundaries(),
+                    true);
+            discovery.start();
+            discovery.startSourceLookup();
+        }
+    }
+
+    private void closeDiscovery() {
+        if (discovery != null) {
+            discovery.close();
+            discovery = null;
+        }
     }
 
     private EventLoop getDiscoveryLoop() {
@@ -426,10 +455,7 @@ public final class Worker implements MessageHandler {
             closingTaskCount += warmUp.close(this::handleTaskClosed);
             warmUp = null;
         }
-        if (discovery != null) {
-            discovery.close();
-            discovery = null;
-        }
+        closeDiscovery();
         if (attempt != null) {
             closingTaskCount += attempt.close(this::handleTaskClosed);
             attempt = null;
@@ -459,13 +485,12 @@ public final class Worker implements MessageHandler {
         if (discovery != null && attempt != null && attempt.hasAddedPartitions()) {
             discovery.startSourceLookup();
         }
-        var extended = discovery == null
-                ? startOffsetLookup.pollOffsets(registration)
-                : discovery.extendRegistration(registration);
-        if (extended != null) {
-            registration = extended;
-        }
-        if (link.findNewestDirective() == null || extended != null) {
+        startIdleDiscoveryIfDue();
+        var extended = discovery == null ? null : discovery.extendRegistration(registration);
+        registration = Objects.requireNonNullElse(extended, registration);
+        var resolved = attempt == null ? startOffsetLookup.pollOffsets(registration) : null;
+        registration = Objects.requireNonNullElse(resolved, registration);
+        if (link.findNewestDirective() == null || extended != null || resolved != null) {
             link.sendToAll(registration);
         }
         link.sendHeartbeat();

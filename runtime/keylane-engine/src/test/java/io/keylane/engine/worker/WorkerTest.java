@@ -22,6 +22,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -364,6 +365,21 @@ class WorkerTest {
                 .map(SourcePosition::partition)
                 .containsExactly(0, 1);
         assertThat(getReport(0).failure()).isNull();
+    }
+
+    @Test
+    void registersEachAdditionWithItsBoundaryWhileItHasNoAttempt() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        for (int partitionCount = 2; partitionCount <= 3; partitionCount++) {
+            job.partitionCount = partitionCount;
+            job.boundaries =
+                    List.of(new PartitionBoundary(Collections.nCopies(partitionCount - 1, 5L), partitionCount));
+            cluster.runFor(Duration.ofNanos(2 * WorkerSettings.DEFAULT_DISCOVERY_INTERVAL_NANOS));
+
+            assertThat(coordinator.registrations.get("worker-0").startPositions())
+                    .hasSize(partitionCount);
+            assertThat(coordinator.registrations.get("worker-0").boundaries()).containsValue(job.boundaries);
+        }
     }
 
     @Test
