@@ -12,13 +12,16 @@ import java.util.UUID;
  *
  * <p>Before its first file, a job creates the next <b>claim</b>, whose number is the generation in its file names. The claim of a
  * job that continues the existing output is shared. Any other claim is exclusive and revokes all earlier ones: its job fences the
- * other jobs' writers, and only then looks for their files. Of two jobs that race, at most one therefore publishes.
+ * other jobs' writers, and only then looks for their files and verified claims. Of two jobs that race, at most one therefore publishes.
  */
 record DirectoryAdmission(FileDestination destination, String jobTag) {
     private static final String CLAIM_PREFIX = "claim-";
     private static final String JOB_PREFIX = "job-";
     private static final String SHARED_MARKER = "shared";
     private static final String VERIFIED_MARKER = "verified";
+
+    private static final String REMEDY =
+            "Delete that output and the subdirectory .keylane, or choose another directory.";
 
     /** A job's workers fence the same streams at once, and so fence each other. */
     private static final int MAX_FENCING_COUNT = 100;
@@ -121,14 +124,22 @@ record DirectoryAdmission(FileDestination destination, String jobTag) {
         return destination.getProgressDirectory().resolve(jobTag + "-admitted");
     }
 
-    /** A job that starts anew on the output of another run would show each record twice. */
+    /** A job that starts anew on the output of another run would show each record twice, also if a reader has removed its files. */
     private void requireNoOtherOutput() throws IOException {
         Path directory = destination.directory();
         for (Path entry : destination.listOutputEntries()) {
             if (PartNames.isOfOtherJob(entry.getFileName().toString(), jobTag) && !Files.isDirectory(entry)) {
-                throw new ConnectorException(("The output directory %s holds %s, which another job or an earlier run"
-                                + " wrote. Delete that output, or choose another directory.")
-                        .formatted(directory, directory.relativize(entry)));
+                throw new ConnectorException(
+                        ("The output directory %s holds %s, which another job or an earlier run" + " wrote. " + REMEDY)
+                                .formatted(directory, directory.relativize(entry)));
+            }
+        }
+        for (int generation = 1; Files.isDirectory(getClaim(generation)); generation++) {
+            Path claim = getClaim(generation);
+            if (Files.exists(claim.resolve(VERIFIED_MARKER)) && !Files.exists(claim.resolve(JOB_PREFIX + jobTag))) {
+                throw new ConnectorException(
+                        "The output directory %s is that of another job or an earlier run, whose files a reader may have taken. %s"
+                                .formatted(directory, REMEDY));
             }
         }
     }

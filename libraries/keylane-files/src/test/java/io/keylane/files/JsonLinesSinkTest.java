@@ -151,14 +151,9 @@ class JsonLinesSinkTest {
         assertThatThrownBy(() -> destination.openStream("other", 0)).isInstanceOf(ConnectorException.class);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesEarlierRunOnceAnotherHasPublished(boolean hadOutput) throws IOException {
+    @Test
+    void refusesEarlierRunOnceAnotherHasPublished() throws IOException {
         StreamWriter earlierRun = openWriter();
-        if (hadOutput) {
-            publishNumber(earlierRun, 7);
-            deleteOutput();
-        }
         publishNumber(new FileDestination(directory, Set.of(), null).openStream("other", 0), 0);
 
         assertThatThrownBy(() -> publishNumber(earlierRun, 0))
@@ -166,7 +161,26 @@ class JsonLinesSinkTest {
         assertThatThrownBy(this::openWriter).hasMessageContaining("another job or an earlier run");
         assertNumbersBelow(1);
         deleteOutput();
-        publishNumber(openWriter(), 0);
+        assertThatThrownBy(this::openWriter).hasMessageContaining("another job or an earlier run");
+    }
+
+    @Test
+    void refusesOtherRunAfterReaderHasRemovedFiles() throws IOException {
+        var destination = new FileDestination(directory, Set.of(), null);
+        StreamWriter waitingRun = destination.openStream("waiting", 0);
+        StreamWriter writer = openWriter();
+        publishNumber(writer, 7);
+        deleteOutput();
+
+        assertThatThrownBy(() -> destination.openStream("other", 0)).hasMessageContaining(".keylane");
+        assertThatThrownBy(() -> publishNumber(waitingRun, 0))
+                .isInstanceOfAny(ConnectorException.class, UncheckedIOException.class);
+        publishNumber(writer, 0);
+        assertNumbersBelow(1);
+
+        deleteOutput();
+        Files.move(destination.getProgressDirectory(), directory.resolve("moved"));
+        publishNumber(destination.openStream("other", 0), 0);
         assertNumbersBelow(1);
     }
 
