@@ -43,7 +43,7 @@ record DoubleStatisticsAggregate<T>(ToDoubleFunction<? super T> selector)
                 double otherMax = otherCount == 1 ? otherSum : readDouble(reader);
                 min = count == 0 ? otherMin : Math.min(min, otherMin);
                 max = count == 0 ? otherMax : Math.max(max, otherMax);
-                mergeMoments(otherCount, otherSum, otherCount == 1 ? 0 : readDouble(reader));
+                mergeMoments(otherCount, otherSum, otherMin, otherMax, otherCount == 1 ? 0 : readDouble(reader));
                 sum += otherSum;
             }
         }
@@ -64,7 +64,7 @@ record DoubleStatisticsAggregate<T>(ToDoubleFunction<? super T> selector)
         @Override
         public DoubleStatistics getResult() {
             return new DoubleStatistics(
-                    count, sum, min, max, divideByCount(sum), divideByCount(getSquaredDeviations()));
+                    count, sum, min, max, computeMean(count, sum, min, max), divideByCount(getSquaredDeviations()));
         }
     }
 }

@@ -40,10 +40,11 @@ record LongStatisticsAggregate<T>(ToLongFunction<? super T> selector) implements
             long otherMin = reader.readSignedVarLong();
             min = Math.min(min, otherMin);
             if (otherCount == 1) {
-                mergeGroup(1, otherMin, otherMin, 0, 0);
+                mergeGroup(1, otherMin, otherMin, otherMin, 0, 0);
             } else {
                 mergeGroup(
                         otherCount,
+                        otherMin,
                         reader.readSignedVarLong(),
                         reader.readSignedVarLong(),
                         reader.readSignedVarLong(),
@@ -52,8 +53,18 @@ record LongStatisticsAggregate<T>(ToLongFunction<? super T> selector) implements
         }
 
         private void mergeGroup(
-                long otherCount, long otherMax, long otherSum, long otherOverflowCount, double otherSquaredDeviations) {
-            mergeMoments(otherCount, otherSum + otherOverflowCount * 0x1p64, otherSquaredDeviations);
+                long otherCount,
+                long otherMin,
+                long otherMax,
+                long otherSum,
+                long otherOverflowCount,
+                double otherSquaredDeviations) {
+            mergeMoments(
+                    otherCount,
+                    otherSum + otherOverflowCount * 0x1p64,
+                    (double) otherMin,
+                    (double) otherMax,
+                    otherSquaredDeviations);
             max = Math.max(max, otherMax);
             long newSum = sum + otherSum;
             boolean hasOverflowed = ((sum ^ newSum) & (otherSum ^ newSum)) < 0;
@@ -86,7 +97,7 @@ record LongStatisticsAggregate<T>(ToLongFunction<? super T> selector) implements
                     sum,
                     count == 0 ? 0 : min,
                     count == 0 ? 0 : max,
-                    divideByCount((double) sum),
+                    count == 0 ? 0 : computeMean(count, (double) sum, (double) min, (double) max),
                     divideByCount(getSquaredDeviations()));
         }
     }

@@ -10,18 +10,30 @@ abstract class Moments {
     private double offsetSum;
     private double squaredOffsetSum;
 
-    /** Adds a group of values. {@code squaredDeviations} are those from its own mean. */
-    final void mergeMoments(long groupCount, double groupSum, double squaredDeviations) {
-        double mean = groupCount == 1 ? groupSum : groupSum / groupCount;
+    /** Adds a group of values. {@code squaredDeviations} are those from its own mean; release 0.4.0 stored some for equal values. */
+    final void mergeMoments(
+            long groupCount, double groupSum, double groupMin, double groupMax, double squaredDeviations) {
+        double mean = computeMean(groupCount, groupSum, groupMin, groupMax);
         origin = count == 0 ? mean : origin;
         double offset = mean - origin;
         offsetSum += offset * groupCount;
-        squaredOffsetSum += squaredDeviations + offset * offset * groupCount;
+        squaredOffsetSum += (groupMin == groupMax ? 0 : squaredDeviations) + offset * offset * groupCount;
         count += groupCount;
     }
 
+    /** Returns infinity if they exceed the range of double. */
     final double getSquaredDeviations() {
-        return Math.max(0, squaredOffsetSum - divideByCount(offsetSum * offsetSum));
+        return Double.isFinite(squaredOffsetSum)
+                ? Math.max(0, squaredOffsetSum - offsetSum * divideByCount(offsetSum))
+                : Double.POSITIVE_INFINITY;
+    }
+
+    /** The quotient of a rounded sum can lie outside the values' range. */
+    static double computeMean(long valueCount, double sum, double min, double max) {
+        if (min == max) {
+            return min;
+        }
+        return Double.isFinite(sum) ? Math.max(min, Math.min(max, sum / valueCount)) : sum;
     }
 
     final double divideByCount(double total) {
