@@ -9,7 +9,10 @@ import io.keylane.api.serialization.ByteWriter;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A partial is a number of hash tokens and those, or {@link #SKETCH_TAG} and the registers of an UltraLogLog. */
+/**
+ * A partial is {@link #SKETCH_TAG} minus a number of fingerprints and those, or {@code SKETCH_TAG} and the registers of an UltraLogLog.
+ * A fingerprint is the sketch's hash token, followed by further bits of the hash. Release 0.4.0 stored a number of tokens and only those.
+ */
 record DistinctCountAggregate<T>(Function<? super T, @Nullable String> selector) implements RollingAggregate<T, Long> {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final EstimateCache ESTIMATES = new EstimateCache();
@@ -25,9 +28,10 @@ record DistinctCountAggregate<T>(Function<? super T, @Nullable String> selector)
     @Override
     public void writePartial(T record, ByteWriter writer) {
         String item = selector.apply(record);
-        writer.writeByte(item == null ? 0 : 1);
+        writer.writeByte(encodeCount(item == null ? 0 : 1));
         if (item != null) {
-            writer.writeInt(UltraLogLog.computeToken(HASHER.hashCharsToLong(item)));
+            long hash = HASHER.hashCharsToLong(item);
+            writer.writeLong(createFingerprint(UltraLogLog.computeToken(hash), (int) hash | 1));
         }
     }
 
@@ -36,10 +40,23 @@ record DistinctCountAggregate<T>(Function<? super T, @Nullable String> selector)
         return new DistinctCounter();
     }
 
-    private static final class DistinctCounter implements Accumulator<Long> {
-        private final int[] tokens = new int[MAX_TOKEN_COUNT];
+    private static int encodeCount(int fingerprintCount) {
+        return fingerprintCount == 0 ? 0 : SKETCH_TAG - fingerprintCount;
+    }
 
-        /** A hash table with linear probing. A slot has 1 plus an index of {@code tokens}, or 0. */
+    /** {@code checkBits} of 0 stand for unknown ones. */
+    private static long createFingerprint(int token, int checkBits) {
+        return (long) token << Integer.SIZE | Integer.toUnsignedLong(checkBits);
+    }
+
+    private static int getToken(long fingerprint) {
+        return (int) (fingerprint >>> Integer.SIZE);
+    }
+
+    private static final class DistinctCounter implements Accumulator<Long> {
+        private final long[] fingerprints = new long[MAX_TOKEN_COUNT];
+
+        /** A hash table with linear probing. A slot has 1 plus an index of {@code fingerprints}, or 0. */
         private final byte[] slots = new byte[2 * MAX_TOKEN_COUNT];
 
         private int tokenCount;
@@ -50,28 +67,35 @@ record DistinctCountAggregate<T>(Function<? super T, @Nullable String> selector)
             int count = reader.readByte();
             if (count == SKETCH_TAG) {
                 mergeSketch(UltraLogLog.wrap(reader.readBytes(1 << PRECISION)));
-            } else {
-                for (int index = 0; index < count; index++) {
-                    addToken(reader.readInt());
-                }
+            }
+            for (int index = 0; index < SKETCH_TAG - count; index++) {
+                addFingerprint(reader.readLong());
+            }
+            for (int index = 0; index < count; index++) {
+                addFingerprint(createFingerprint(reader.readInt(), 0));
             }
         }
 
-        private void addToken(int token) {
+        private void addFingerprint(long fingerprint) {
+            int token = getToken(fingerprint);
             if (sketch != null) {
                 sketch.addToken(token);
                 return;
             }
             int slot = token >>> 25;
             for (; slots[slot] != 0; slot = (slot + 1) % slots.length) {
-                if (tokens[slots[slot] - 1] == token) {
+                long stored = fingerprints[slots[slot] - 1];
+                if (stored == fingerprint || (getToken(stored) == token && (int) fingerprint == 0)) {
+                    return;
+                } else if (stored == createFingerprint(token, 0)) {
+                    fingerprints[slots[slot] - 1] = fingerprint;
                     return;
                 }
             }
             if (tokenCount == MAX_TOKEN_COUNT) {
                 mergeSketch(UltraLogLog.create(PRECISION).addToken(token));
             } else {
-                tokens[tokenCount++] = token;
+                fingerprints[tokenCount++] = fingerprint;
                 slots[slot] = (byte) tokenCount;
             }
         }
@@ -79,18 +103,18 @@ record DistinctCountAggregate<T>(Function<? super T, @Nullable String> selector)
         private void mergeSketch(UltraLogLog other) {
             sketch = sketch == null ? other : sketch.add(other);
             while (tokenCount > 0) {
-                sketch.addToken(tokens[--tokenCount]);
+                sketch.addToken(getToken(fingerprints[--tokenCount]));
             }
         }
 
         @Override
         public void writePartial(ByteWriter writer) {
-            writer.writeByte(sketch == null ? tokenCount : SKETCH_TAG);
+            writer.writeByte(sketch == null ? encodeCount(tokenCount) : SKETCH_TAG);
             if (sketch != null) {
                 writer.writeBytes(sketch.getState());
             }
             for (int index = 0; index < tokenCount; index++) {
-                writer.writeInt(tokens[index]);
+                writer.writeLong(fingerprints[index]);
             }
         }
 

@@ -9,7 +9,7 @@ public final class Sketches {
     private Sketches() {}
 
     /**
-     * Counts distinct items. The count is exact up to 64, unless two 32-bit hashes collide. Above that, its standard error is 4.9%.
+     * Counts distinct items. The count is exact up to 64, unless two 58-bit hashes collide. Above that, its standard error is 4.9%.
      * It depends only on the set of items.
      */
     public static <T> RollingAggregate<T, Long> countDistinct(Function<? super T, @Nullable String> item) {

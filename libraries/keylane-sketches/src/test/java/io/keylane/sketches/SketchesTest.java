@@ -3,6 +3,8 @@ package io.keylane.sketches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.dynatrace.hash4j.distinctcount.UltraLogLog;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.keylane.api.rolling.RollingAggregate;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -44,6 +46,35 @@ class SketchesTest {
         assertThat(result.items()).hasSize(Math.min(3, distinctCount)).allSatisfy(item -> assertThat(
                         (long) Collections.frequency(items, item.value()))
                 .isBetween(item.count(), item.count() + result.maxError()));
+    }
+
+    @Test
+    void countsItemsWithOneHashTokenSeparately() {
+        List<String> items = List.of("merchant-6468", "merchant-8482", "merchant-6468");
+
+        assertThat(mergeItems(Sketches.<String>countDistinct(item -> item), items, new Random(0))
+                        .getResult())
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void countsItemOnceWithReleasedPartial(boolean isReleasedFirst) {
+        RollingAggregate<String, Long> aggregate = Sketches.countDistinct(item -> item);
+        ByteWriter released = new ByteWriter();
+        released.writeByte(2);
+        for (String item : List.of("a", "b")) {
+            released.writeInt(UltraLogLog.computeToken(Hashing.komihash5_0().hashCharsToLong(item)));
+        }
+        ByteWriter current = new ByteWriter();
+        mergeItems(aggregate, List.of("b", "c"), new Random(0)).writePartial(current);
+        RollingAggregate.Accumulator<Long> total = aggregate.createAccumulator();
+
+        for (ByteWriter partial : isReleasedFirst ? List.of(released, current) : List.of(current, released)) {
+            total.mergePartial(new ByteReader(partial.toByteArray()));
+        }
+
+        assertThat(total.getResult()).isEqualTo(3);
     }
 
     @Test
