@@ -163,6 +163,7 @@ final class InvocationRecording<O> {
 
     private static boolean isGetter(Method method) {
         return method.getDeclaringClass() == Object.class
+                || method.getReturnType() == String.class
                 || (method.getReturnType().isPrimitive() && method.getReturnType() != void.class);
     }
 }

@@ -22,6 +22,8 @@ final class Proxies {
             "removeRange",
             "emitAsync",
             "setDeadLetterInput",
+            "getRecordLocation",
+            "resumeRecord",
             "getMaxMissedEventTime",
             "getExpiryWatermark");
 

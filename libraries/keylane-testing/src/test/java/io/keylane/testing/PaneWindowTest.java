@@ -99,6 +99,23 @@ class PaneWindowTest {
         }
     }
 
+    @Test
+    void ignoresTimersOfRemovedPanes() {
+        var windows = new Windows.Sliding(90, 10, 0);
+        JobHarness harness = JobHarness.builder(createJob(windows, new MergeableIdSum(), 0, 0))
+                .start();
+        harness.addRecords("payments", new Payment(0, "card", 0, 0));
+
+        harness.upgradeJob(new GraphJob(graph -> {
+            List.of("card/panes", "card/pane-suffixes", "card/merged-panes").forEach(graph::confirmRemoval);
+            createJob(windows, new IdSum(), 0, 0).definition().accept(graph);
+        }));
+        harness.addRecords("payments", new Payment(1, "card", 10, 0));
+        harness.endInput();
+
+        assertThat(listResults(harness)).hasSize(9);
+    }
+
     /** Lists the cards' amounts. A window with a negative and a positive one is invalid. */
     private record AmountList(boolean rejectsInMerge) implements MergeableFunction<Payment, String, String> {
         @Override

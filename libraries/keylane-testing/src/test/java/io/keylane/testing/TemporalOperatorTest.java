@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,85 @@ class TemporalOperatorTest {
                         .toList());
     }
 
+    @Test
+    void continuesOnlyPartialMatchesThatFitChangedPattern() {
+        var changed = createPattern(0, 1, 1, 2).build();
+
+        assertThat(matchThroughUpgrade(createPattern(1, 1, 2).build(), changed)).isEmpty();
+        assertThat(matchThroughUpgrade(
+                        createPattern(1, 1, 1, 3).build(),
+                        createPattern(1, 1, 1, 2).build()))
+                .hasSize(1);
+    }
+
+    @Test
+    void discardsPartialMatchThatAddedExclusionHasNotTested() {
+        var changed = createPattern(1)
+                .excludeRecords(payment -> payment.amount() == 9)
+                .addSteps(2, payment -> payment.amount() == 1)
+                .addStep(payment -> payment.amount() == 2)
+                .build();
+
+        assertThat(matchThroughUpgrade(createPattern(1, 1, 1, 3).build(), changed))
+                .isEmpty();
+    }
+
+    private static SequencePattern.Builder<Payment> createPattern(int... amounts) {
+        var builder = SequencePattern.<Payment>builder(Duration.ofSeconds(1));
+        IntStream.of(amounts).forEach(amount -> builder.addStep(payment -> payment.amount() == amount));
+        return builder;
+    }
+
+    /** The amounts are 1, 9 and 1 before the upgrade, and 1 and 2 after it. */
+    private static List<Ids> matchThroughUpgrade(SequencePattern<Payment> first, SequencePattern<Payment> second) {
+        Function<SequencePattern<Payment>, GraphJob> createVersion =
+                pattern -> createJob(graph -> readPayments(graph, "payments")
+                        .matchPattern("card", pattern, Payment::timeMillis)
+                        .map(Ids::fromPayments));
+        JobHarness harness = JobHarness.builder(createVersion.apply(first)).start();
+        harness.addRecords(
+                "payments", new Payment(0, "card", 1, 1), new Payment(1, "card", 2, 9), new Payment(2, "card", 3, 1));
+        harness.advanceEventTime(5);
+        harness.upgradeJob(createVersion.apply(second));
+        harness.addRecords("payments", new Payment(3, "card", 10, 1), new Payment(4, "card", 11, 2));
+        harness.endInput();
+        return harness.getOutput(Ids.class);
+    }
+
+    @Test
+    void namesSourceLocationInDeadLetterOfStoredRecord() {
+        SideOutput<DeadLetter> tag = new SideOutput<>("failed");
+        JobHarness harness = startJob(0, graph -> readPayments(graph, "payments")
+                .orderByEventTime(Payment::timeMillis)
+                .withDeadLetters(tag)
+                .process("card", new Echo())
+                .getSideOutput(tag)
+                .map(letter -> letter.partition() + " " + letter.offset()));
+
+        harness.addRecords("payments", new Payment(0, "card", 20, 1), new Payment(1, "card", 10, Long.MIN_VALUE));
+        harness.endInput();
+
+        assertThat(harness.getOutput(String.class)).containsExactly("0 1");
+    }
+
+    @Test
+    void passesNoTimerOfRemovedOrderingToFunction() {
+        JobHarness harness = startJob(0, graph -> readPayments(graph, "payments")
+                .orderByEventTime(Payment::timeMillis)
+                .process("card", new Echo()));
+        harness.addRecords("payments", new Payment(0, "card", 10, 1));
+
+        harness.upgradeJob(createJob(graph -> {
+            graph.confirmRemoval("card/ordering-records");
+            graph.confirmRemoval("card/ordering-sequence");
+            return readPayments(graph, "payments").process("card", new Echo());
+        }));
+        harness.endInput();
+
+        assertThat(harness.getOutput(Payment.class)).isEmpty();
+        assertThat(harness.getRecordCount(RecordOutcome.DROPPED)).isOne();
+    }
+
     /** {@code exclusion} applies between the second step and the third. */
     private record PatternModel(List<Predicate<Payment>> conditions, Predicate<Payment> exclusion, long maxMillis) {
         List<Ids> findMatches(List<Payment> history) {
@@ -228,8 +308,10 @@ class TemporalOperatorTest {
     }
 
     private static JobHarness startJob(long seed, Function<JobGraph, DataStream<?>> definition) {
-        return JobHarness.builder(new GraphJob(graph -> definition.apply(graph).writeTo(Placeholders.createSink())))
-                .setSeed(seed)
-                .start();
+        return JobHarness.builder(createJob(definition)).setSeed(seed).start();
+    }
+
+    private static GraphJob createJob(Function<JobGraph, DataStream<?>> definition) {
+        return new GraphJob(graph -> definition.apply(graph).writeTo(Placeholders.createSink()));
     }
 }

@@ -42,7 +42,7 @@ class SkipScenarioTest {
         }
     }
 
-    private final CustomJobCluster cluster = new CustomJobCluster(new Echo(), 1, StorageSettings.DEFAULT);
+    private CustomJobCluster cluster = new CustomJobCluster(new Echo(), 1, StorageSettings.DEFAULT);
 
     @BeforeEach
     void commitFirstRecord() {
@@ -69,6 +69,27 @@ class SkipScenarioTest {
         assertThat(cluster.getJobRecord().recoveryPoint().getRecordCounts())
                 .extracting(RecordCount::describeCount)
                 .containsExactly("1 skipped record in 'input', the last at partition=0, offset=2");
+    }
+
+    @Test
+    void skipsRecordThatFailsAfterOrderingHasStoredIt() {
+        cluster = new CustomJobCluster(new Echo(), 2, StorageSettings.DEFAULT);
+        cluster.operatorFactory =
+                events -> events.orderByEventTime(Event::timeMillis).process("operator", new Echo());
+        commitFirstRecord();
+        Stream.of("before", "exception", "after")
+                .forEach(text -> cluster.input.appendRecord(0, new Event("key", 10, text)));
+        cluster.commitInput();
+        cluster.input.appendRecord(1, new Event("key", 20, "waiting"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getJobRecord().lifecycle().failure().formatSkipCommand())
+                .isEqualTo("keylane skip input 0 2");
+        assertThat(skipRecord("input", 1)).isCompletedExceptionally();
+
+        assertThat(skipRecord("input", 2)).isCompleted();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.getOutputs()).containsExactly("first", "before", "after");
     }
 
     @Test

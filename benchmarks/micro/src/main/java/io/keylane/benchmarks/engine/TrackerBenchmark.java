@@ -42,6 +42,7 @@ import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.testing.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -145,7 +146,7 @@ public class TrackerBenchmark extends EngineBenchmark {
                 new StateSchema("counter", COUNT.getName(), StateSchema.Kind.VALUE, "", "", "")));
         var operation = new Operation.Process<Object, Object, Object>(
                 "counter", record -> record, serializer, serializer, function, function.getStates(), null);
-        return new KeyedOperator(operation, catalog, operatorWatermarks, List.of("input"), function);
+        return new KeyedOperator(operation, catalog, operatorWatermarks, List.of("input"), Set.of(), function);
     }
 
     /** Counts each key's records. It emits nothing, and is also the executor's listener. */

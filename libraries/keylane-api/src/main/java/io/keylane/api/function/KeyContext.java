@@ -157,6 +157,19 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     /** For a function that processes a stored record in a timer: makes {@code record} the input of the timer's dead letter. */
     default void setDeadLetterInput(Object record) {}
 
+    /** For a function that stores a record: returns its source location for {@link #resumeRecord}, or an empty text if it has none. */
+    default String getRecordLocation() {
+        return "";
+    }
+
+    /**
+     * For a function that processes a stored record in a timer: attributes the timer's failures, dead letters and counts to {@code
+     * location}. Returns false if a command has skipped that record.
+     */
+    default boolean resumeRecord(String location) {
+        return true;
+    }
+
     /** Counts the current record in the job's status and metrics. */
     default void countRecord(RecordOutcome outcome) {}
 

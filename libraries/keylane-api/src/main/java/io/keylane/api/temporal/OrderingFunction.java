@@ -22,8 +22,11 @@ import java.util.stream.Stream;
  *
  * <p>Each stored record has a timer 1 ms before its time, whose tag sorts after all others. It thus runs between the function's earlier
  * timers and those of its own time. It expires afterwards, which needs no delete, and also holds if it becomes a dead letter.
+ * The tag ends with the record's source location, unless release 0.4.0 set it.
  */
 public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
+    public static final String RECORDS_STATE_NAME = "ordering-records";
+
     private static final String TAG_PREFIX = Character.toString(Character.MAX_CODE_POINT);
     private static final Duration TTL = Duration.ofMillis(1);
 
@@ -43,8 +46,12 @@ public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
             Serializer<T> recordSerializer) {
         this.function = function;
         this.eventTimeMillis = eventTimeMillis;
-        records = MapState.declare("ordering-records", TimeKey.SERIALIZER, recordSerializer)
+        records = MapState.declare(RECORDS_STATE_NAME, TimeKey.SERIALIZER, recordSerializer)
                 .withTtl(TTL, eventTimeMillis);
+    }
+
+    public static boolean isOrderingTimer(Timer timer) {
+        return timer.tag().startsWith(TAG_PREFIX);
     }
 
     @Override
@@ -78,19 +85,27 @@ public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
             context.put(records, new TimeKey(timeMillis, sequence.nextNumber), record);
             String digits = Long.toString(sequence.nextNumber);
             // The length makes the tags sort like their numbers.
-            context.setTimer(timeMillis - 1, TAG_PREFIX + (char) ('a' + digits.length()) + digits);
+            context.setTimer(
+                    timeMillis - 1, TAG_PREFIX + (char) ('a' + digits.length()) + digits + context.getRecordLocation());
         };
     }
 
     @Override
     public Callback<O> processTimer(K key, Timer timer, StateReader reader) {
-        if (!timer.tag().startsWith(TAG_PREFIX)) {
+        if (!isOrderingTimer(timer)) {
             return function.processTimer(key, timer, reader);
         }
-        TimeKey timeKey =
-                new TimeKey(timer.timeMillis() + 1, Long.parseLong(timer.tag().substring(TAG_PREFIX.length() + 1)));
+        String tag = timer.tag();
+        int digitStart = TAG_PREFIX.length() + 1;
+        int digitEnd = digitStart + tag.charAt(digitStart - 1) - 'a';
+        TimeKey timeKey = new TimeKey(timer.timeMillis() + 1, Long.parseLong(tag, digitStart, digitEnd, 10));
         StateFuture<T> stored = reader.read(records, timeKey);
         return context -> {
+            if (!context.resumeRecord(tag.substring(digitEnd))) {
+                context.countRecord(RecordOutcome.SKIPPED);
+                context.remove(records, timeKey);
+                return;
+            }
             T record = stored.get();
             if (record == null) {
                 // It has expired while the job did not declare this operator.

@@ -12,11 +12,14 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches a pattern in records that are ordered by time. Jobs call {@code KeyedStream.matchPattern}. Of the partial matches of one length,
@@ -26,8 +29,14 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
     private final SequencePattern<T> pattern;
     private final ToLongFunction<? super T> eventTimeMillis;
 
-    /** The shortest first. That one also starts last. */
-    private final ValueState<List<List<T>>> partialMatches;
+    /**
+     * @param matches the shortest first; that one also starts last
+     * @param exclusionIndexes the steps before which the storing version had an exclusion; null if release 0.4.0 stored the matches
+     */
+    private record PartialMatches<T>(
+            List<List<T>> matches, @Nullable BitSet exclusionIndexes) {}
+
+    private final ValueState<PartialMatches<T>> partialMatches;
 
     public PatternFunction(
             SequencePattern<T> pattern, ToLongFunction<? super T> eventTimeMillis, Serializer<T> recordSerializer) {
@@ -36,7 +45,8 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
         partialMatches = ValueState.declare("partial-matches", new MatchSerializer<>(recordSerializer))
                 .withTtl(
                         pattern.maxDuration.plusMillis(1),
-                        matches -> eventTimeMillis.applyAsLong(matches.get(0).get(0)));
+                        partial -> eventTimeMillis.applyAsLong(
+                                partial.matches.get(0).get(0)));
     }
 
     @Override
@@ -47,19 +57,21 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
     @Override
     public Callback<List<T>> processRecord(K key, T record, StateReader reader) {
         long timeMillis = eventTimeMillis.applyAsLong(record);
-        StateFuture<List<List<T>>> stored = reader.read(partialMatches);
+        StateFuture<PartialMatches<T>> stored = reader.read(partialMatches);
         return context -> {
-            List<List<T>> oldMatches = stored.getOrDefault(List.of());
+            PartialMatches<T> old = stored.getOrDefault(new PartialMatches<>(List.of(), null));
+            List<List<T>> oldMatches = old.matches;
             if (timeMillis <= context.getWatermark()
                     || oldMatches.stream()
                             .anyMatch(match -> eventTimeMillis.applyAsLong(match.get(match.size() - 1)) > timeMillis)) {
                 context.countRecord(RecordOutcome.DROPPED);
                 return;
             }
-            NavigableMap<Integer, List<T>> matches = advanceMatches(oldMatches, record, timeMillis);
+            NavigableMap<Integer, List<T>> matches = advanceMatches(old, record, timeMillis);
             List<T> completeMatch = matches.get(pattern.steps.size());
             if (completeMatch == null && !matches.isEmpty()) {
-                context.put(partialMatches, List.copyOf(matches.values()));
+                context.put(
+                        partialMatches, new PartialMatches<>(List.copyOf(matches.values()), pattern.exclusionIndexes));
             } else if (!oldMatches.isEmpty()) {
                 context.remove(partialMatches);
             }
@@ -70,14 +82,13 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
     }
 
     /** Returns the matches after {@code record}, by length. */
-    private NavigableMap<Integer, List<T>> advanceMatches(List<List<T>> oldMatches, T record, long timeMillis) {
+    private NavigableMap<Integer, List<T>> advanceMatches(PartialMatches<T> old, T record, long timeMillis) {
         NavigableMap<Integer, List<T>> matches = new TreeMap<>();
         if (pattern.steps.get(0).condition().test(record)) {
             matches.put(1, List.of(record));
         }
-        for (List<T> match : oldMatches) {
-            // An earlier version of the job may have had more steps.
-            if (match.size() >= pattern.steps.size()
+        for (List<T> match : old.matches) {
+            if (!startsPattern(match, old.exclusionIndexes)
                     || timeMillis - eventTimeMillis.applyAsLong(match.get(0)) > pattern.maxDuration.toMillis()) {
                 continue;
             }
@@ -94,30 +105,54 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
         return matches;
     }
 
-    private record MatchSerializer<T>(Serializer<T> contentSerializer) implements WrapperSerializer<List<List<T>>, T> {
+    /** An earlier version of the job may have stored {@code match} for other steps, or without testing an exclusion. */
+    private boolean startsPattern(List<T> match, @Nullable BitSet testedIndexes) {
+        return match.size() < pattern.steps.size()
+                && IntStream.range(0, match.size())
+                        .allMatch(index -> pattern.steps.get(index).condition().test(match.get(index)))
+                && (testedIndexes == null
+                        || pattern.exclusionIndexes.stream()
+                                .allMatch(index -> index > match.size() || testedIndexes.get(index)));
+    }
+
+    /** A match is never empty, so a size of 0 marks the exclusion indexes. */
+    private record MatchSerializer<T>(Serializer<T> contentSerializer)
+            implements WrapperSerializer<PartialMatches<T>, T> {
         @Override
-        public void write(List<List<T>> matches, ByteWriter writer) {
-            for (List<T> match : matches) {
+        public void write(PartialMatches<T> partial, ByteWriter writer) {
+            if (partial.exclusionIndexes != null) {
+                writer.writeVarLong(0);
+                writer.writeVarLong(partial.exclusionIndexes.cardinality());
+                partial.exclusionIndexes.stream().forEach(writer::writeVarLong);
+            }
+            for (List<T> match : partial.matches) {
                 writer.writeVarLong(match.size());
                 match.forEach(record -> writeContent(record, writer));
             }
         }
 
         @Override
-        public List<List<T>> read(ByteReader reader) {
+        public PartialMatches<T> read(ByteReader reader) {
             List<List<T>> matches = new ArrayList<>();
+            BitSet exclusionIndexes = null;
             while (reader.getRemainingBytes() > 0) {
-                List<T> match = new ArrayList<>();
-                for (int count = reader.readVarInt(); count > 0; count--) {
-                    match.add(readContent(reader));
+                int size = reader.readVarInt();
+                if (size == 0) {
+                    exclusionIndexes = new BitSet();
+                    for (int count = reader.readVarInt(); count > 0; count--) {
+                        exclusionIndexes.set(reader.readVarInt());
+                    }
+                } else {
+                    matches.add(Stream.generate(() -> readContent(reader))
+                            .limit(size)
+                            .toList());
                 }
-                matches.add(match);
             }
-            return matches;
+            return new PartialMatches<>(matches, exclusionIndexes);
         }
 
         @Override
-        public Serializer<List<List<T>>> withContentSerializer(Serializer<T> serializer) {
+        public Serializer<PartialMatches<T>> withContentSerializer(Serializer<T> serializer) {
             return new MatchSerializer<>(serializer);
         }
     }

@@ -2,6 +2,7 @@ package io.keylane.api.temporal;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -28,7 +29,11 @@ public final class SequencePattern<T> {
     final List<Step<T>> steps;
     final Duration maxDuration;
 
-    private SequencePattern(List<Step<T>> steps, Duration maxDuration) {
+    /** The steps that have an exclusion. */
+    final BitSet exclusionIndexes;
+
+    private SequencePattern(List<Step<T>> steps, BitSet exclusionIndexes, Duration maxDuration) {
+        this.exclusionIndexes = exclusionIndexes;
         this.steps = steps;
         this.maxDuration = maxDuration;
     }
@@ -54,6 +59,7 @@ public final class SequencePattern<T> {
     /** Collects the steps in order. Predicates must not change their record. */
     public static final class Builder<T> {
         private final List<Step<T>> steps = new ArrayList<>();
+        private final BitSet exclusionIndexes = new BitSet();
         private final Duration maxDuration;
         private @Nullable Predicate<T> exclusion;
 
@@ -85,6 +91,7 @@ public final class SequencePattern<T> {
             if (steps.isEmpty()) {
                 throw new IllegalArgumentException("excludeRecords must follow a step");
             }
+            exclusionIndexes.set(steps.size());
             return this;
         }
 
@@ -92,7 +99,7 @@ public final class SequencePattern<T> {
             if (steps.isEmpty() || exclusion != null) {
                 throw new IllegalArgumentException("A pattern must end with a step");
             }
-            return new SequencePattern<>(List.copyOf(steps), maxDuration);
+            return new SequencePattern<>(List.copyOf(steps), (BitSet) exclusionIndexes.clone(), maxDuration);
         }
     }
 }

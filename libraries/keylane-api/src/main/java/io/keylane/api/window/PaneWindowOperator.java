@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T, S, C, O> {
-    private static final String CLEANUP_TAG_PREFIX = "pane ";
-
     /** By start, the latest first. */
     private final MapState<Long, S> panes;
 
@@ -78,7 +76,7 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
                     S oldSummary = stored.get();
                     context.put(panes, paneStart, contents.addRecord(oldSummary, paneStart, record, context));
                     if (oldSummary == null) {
-                        context.setTimer(getCleanupTime(last), CLEANUP_TAG_PREFIX + paneStart);
+                        context.setTimer(getCleanupTime(last), PANE_TAG_PREFIX + paneStart);
                     }
                     long firedTime = Math.max(watermark, closedTime);
                     if (firedTime < last.getMaxTimeMillis()) {
@@ -100,10 +98,10 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
     public Callback<O> processTimer(K key, Timer timer, StateReader reader) {
         if (timer.tag().isEmpty()) {
             return new Firing(key, timer, reader);
-        } else if (!timer.tag().startsWith(CLEANUP_TAG_PREFIX)) {
+        } else if (!timer.tag().startsWith(PANE_TAG_PREFIX)) {
             return super.processTimer(key, timer, reader);
         }
-        long paneStart = Long.parseLong(timer.tag().substring(CLEANUP_TAG_PREFIX.length()));
+        long paneStart = Long.parseLong(timer.tag().substring(PANE_TAG_PREFIX.length()));
         long cleanupTime = getCleanupTime(windows.getLastWindow(paneStart));
         return context -> {
             if (cleanupTime > timer.timeMillis()) {

@@ -4,6 +4,7 @@ import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds each record to its tumbling or sliding windows. A record alone determines them, so no read is dependent. */
 sealed class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S, C, O> permits PaneWindowOperator {
+    /** Begins the tag of a pane's cleanup timer. */
+    static final String PANE_TAG_PREFIX = "pane ";
+
     final Windows.Sliding windows;
     final MapState<Long, S> summaries;
 
@@ -60,6 +64,12 @@ sealed class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S
                 fireWindows(key, dueWindows, context);
             }
         });
+    }
+
+    /** An earlier version of the job may have had panes. */
+    @Override
+    public Callback<O> processTimer(K key, Timer timer, StateReader reader) {
+        return timer.tag().startsWith(PANE_TAG_PREFIX) ? context -> {} : super.processTimer(key, timer, reader);
     }
 
     @Override

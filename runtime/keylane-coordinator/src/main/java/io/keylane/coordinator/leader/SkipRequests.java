@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.api.temporal.OrderingFunction;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
@@ -59,7 +60,7 @@ final class SkipRequests {
                     + positions.stream()
                             .collect(
                                     Collectors.groupingBy(SourcePosition::source, TreeMap::new, Collectors.counting()));
-        } else if ((position.hasEnded() || record.offset() < position.offset()) && !mayBeLogged(job, record)) {
+        } else if ((position.hasEnded() || record.offset() < position.offset()) && !mayBeStored(job, record)) {
             return "the job has processed that partition "
                     + (position.hasEnded() ? "to its end" : "up to offset=" + position.offset());
         }
@@ -69,12 +70,18 @@ final class SkipRequests {
                         .formatted(MAX_SKIPPED_COUNT);
     }
 
-    /** The record that has failed the job may wait in the exchange log, although the checkpoint covers its offset. */
-    private static boolean mayBeLogged(JobRecord job, SkippedRecord record) {
+    /** The record that has failed the job may wait in the exchange log or in an ordering, although the checkpoint covers its offset. */
+    private static boolean mayBeStored(JobRecord job, SkippedRecord record) {
         Failure failure = job.lifecycle().failure();
-        return !job.recoveryPoint().isAligned()
-                && failure != null
+        return failure != null
+                && (!job.recoveryPoint().isAligned() || isOrdered(job, failure.operator()))
                 && failure.partition() == record.partition()
                 && failure.offset() == record.offset();
+    }
+
+    private static boolean isOrdered(JobRecord job, String operator) {
+        return job.storedCatalog().schemas().stream()
+                .anyMatch(schema -> schema.operator().equals(operator)
+                        && schema.state().equals(OrderingFunction.RECORDS_STATE_NAME));
     }
 }

@@ -227,6 +227,18 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     @Override
+    public String getRecordLocation() {
+        return getInvocation().getLocation().formatLocation();
+    }
+
+    @Override
+    public boolean resumeRecord(String location) {
+        Invocation invocation = getInvocation();
+        invocation.storedLocation = RecordLocation.parseLocation(location);
+        return !invocation.key.operator.skippedLocations.contains(invocation.storedLocation);
+    }
+
+    @Override
     public void countRecord(RecordOutcome outcome) {
         getInvocation().countOutcome(Objects.requireNonNull(outcome, "outcome"));
     }
@@ -320,7 +332,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
                         operation.keySerializer().fromBytes(invocation.key.bytes),
                         input,
                         invocation.getLocation().partition(),
-                        invocation.offset,
+                        invocation.getLocation().offset(),
                         exception));
     }
 

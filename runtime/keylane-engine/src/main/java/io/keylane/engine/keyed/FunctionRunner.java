@@ -3,6 +3,7 @@ package io.keylane.engine.keyed;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.state.StateFuture;
@@ -67,6 +68,9 @@ final class FunctionRunner {
     }
 
     private static Callback<Object> callFunction(Invocation invocation, Object key, StateReader reader) {
+        if (invocation.timerKey != null && invocation.key.operator.isOrphaned((Timer) invocation.input)) {
+            return context -> context.countRecord(RecordOutcome.DROPPED);
+        }
         KeyedFunction<Object, Object, Object> function = invocation.key.operator.operation.function();
         return Objects.requireNonNull(
                 invocation.timerKey == null && !invocation.isProcessingTimer

@@ -107,6 +107,10 @@ public final class Invocation {
     @Nullable
     DeferredWork deferredWork;
 
+    /** The location of the stored record that this timer processes. */
+    @Nullable
+    RecordLocation storedLocation;
+
     /** The position of a record in the order of a chained job; null in other jobs, and for a timer. */
     private byte @Nullable [] origin;
 
@@ -221,7 +225,7 @@ public final class Invocation {
     }
 
     public RecordLocation getLocation() {
-        return key.operator.locateRecord(partition, offset);
+        return storedLocation != null ? storedLocation : key.operator.locateRecord(partition, offset);
     }
 
     public void countOutcome(RecordOutcome outcome) {
@@ -244,9 +248,9 @@ public final class Invocation {
     /** Follows the last callback. */
     void reportOutcomes(RecordCounter counter) {
         if (outcomes != null && !isShadow) {
-            int sourcePartition = getLocation().partition();
-            outcomes.forEach(
-                    outcome -> counter.countRecord(epoch, outcome, getOperatorName(), sourcePartition, offset));
+            RecordLocation location = getLocation();
+            outcomes.forEach(outcome ->
+                    counter.countRecord(epoch, outcome, getOperatorName(), location.partition(), location.offset()));
         }
     }
 

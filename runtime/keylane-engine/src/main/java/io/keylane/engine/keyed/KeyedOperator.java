@@ -1,10 +1,12 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.function.Output;
+import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
+import io.keylane.api.temporal.OrderingFunction;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.EventTimeState;
@@ -13,6 +15,7 @@ import io.keylane.protocol.TtlHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A keyed operation of the graph, bound to its state ids and its downstream operators. */
@@ -41,6 +44,9 @@ public final class KeyedOperator {
     private final long[] restoredWatermarks;
     final long[] restoredCleanupWatermarks;
 
+    final Set<RecordLocation> skippedLocations;
+
+    private final boolean isOrdered;
     private final long maxRestoredWatermark;
     private final List<String> sourceNames;
     private final State<?>[] states;
@@ -51,10 +57,14 @@ public final class KeyedOperator {
             StateCatalog catalog,
             OperatorWatermarks watermarks,
             List<String> sourceNames,
+            Set<RecordLocation> skippedLocations,
             Output<Object> output) {
         this.operation = catalog.bindKeySerializer(operation);
         this.output = output;
         this.sourceNames = sourceNames;
+        this.skippedLocations = skippedLocations;
+        isOrdered = operation.states().stream()
+                .anyMatch(state -> state.getName().equals(OrderingFunction.RECORDS_STATE_NAME));
         id = catalog.getStateId(operation.name(), "");
         restoredWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.EFFECTIVE);
         restoredCleanupWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.CLEANUP);
@@ -71,6 +81,11 @@ public final class KeyedOperator {
 
     public Operation.Process<Object, Object, Object> getOperation() {
         return operation;
+    }
+
+    /** Returns whether {@code timer} belongs to an {@code orderByEventTime} that an upgrade has removed. */
+    boolean isOrphaned(Timer timer) {
+        return !isOrdered && OrderingFunction.isOrderingTimer(timer);
     }
 
     public RecordLocation locateRecord(int encodedPartition, long offset) {

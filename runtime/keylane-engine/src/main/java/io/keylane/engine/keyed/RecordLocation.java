@@ -1,7 +1,10 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.protocol.SkippedRecord;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The source record from which a record derives. */
 public record RecordLocation(String source, int partition, long offset) {
@@ -17,6 +20,25 @@ public record RecordLocation(String source, int partition, long offset) {
                     .formatted(partition, maxPartition));
         }
         return partition * sourceCount + sourceIndex;
+    }
+
+    public static Set<RecordLocation> collectLocations(List<SkippedRecord> records) {
+        return records.stream()
+                .map(record -> new RecordLocation(record.source(), record.partition(), record.offset()))
+                .collect(Collectors.toSet());
+    }
+
+    /** The result is stored. It names the source, whose index may change in an upgrade. */
+    String formatLocation() {
+        return partition < 0 ? "" : partition + ":" + offset + ":" + source;
+    }
+
+    static RecordLocation parseLocation(String text) {
+        if (text.isEmpty()) {
+            return NONE;
+        }
+        String[] parts = text.split(":", 3);
+        return new RecordLocation(parts[2], Integer.parseInt(parts[0]), Long.parseLong(parts[1]));
     }
 
     /** {@code encodedPartition} is from {@link #encodePartition}, or negative for {@link #NONE}. */

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Sends the logged records that no receiver has committed to their new owners. Worker w reads the logs of the former workers s with
@@ -84,9 +83,7 @@ public final class ExchangeReplay {
         this.ring = ring;
         this.onFinished = onFinished;
         participant = ring.createParticipant(() -> environment.getMainLoop().execute(this::scheduleRecords));
-        skippedLocations = assignment.skippedRecords().stream()
-                .map(record -> new RecordLocation(record.source(), record.partition(), record.offset()))
-                .collect(Collectors.toSet());
+        skippedLocations = RecordLocation.collectLocations(assignment.skippedRecords());
         LogReplay replay = Objects.requireNonNull(assignment.replay());
         positions = replay.positions().clone();
         int logIndex = 0;

@@ -12,6 +12,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.output.DestinationTag;
 import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
@@ -20,6 +21,7 @@ import io.keylane.protocol.StateCatalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class Pipeline {
 
     private final JobGraph graph;
     private final StateCatalog catalog;
+    private final Set<RecordLocation> skippedLocations;
     private final @Nullable Fragment fragment;
     private final SourceDriver sources;
     private final RecordRouter router;
@@ -42,6 +45,7 @@ final class Pipeline {
     Pipeline(
             JobGraph graph,
             StateCatalog catalog,
+            Set<RecordLocation> skippedLocations,
             @Nullable Fragment fragment,
             SourceDriver sources,
             RecordRouter router,
@@ -51,6 +55,7 @@ final class Pipeline {
             long maxBufferedOutputBytes) {
         this.graph = graph;
         this.catalog = catalog;
+        this.skippedLocations = skippedLocations;
         this.fragment = fragment;
         this.sources = sources;
         this.router = router;
@@ -105,6 +110,7 @@ final class Pipeline {
                 catalog,
                 watermarks,
                 graph.listSourceNames(),
+                skippedLocations,
                 createOutput(node, DeadLetterScope.NONE)));
     }
 
