@@ -332,8 +332,7 @@ public final class Leader implements MessageHandler {
     }
 
     public List<SavepointLocation> listSavepoints(String jobName) {
-        JobRecord job = context.state.findJob(jobName);
-        return context.state.getSavepoints().listLocations(jobName, job == null ? null : job.instanceId());
+        return context.state.getSavepoints().listErasedLocations(jobName, context.state::findJob);
     }
 
     /** Returns whether {@code change} is committed. Otherwise it proposes it, and the caller asks again. */

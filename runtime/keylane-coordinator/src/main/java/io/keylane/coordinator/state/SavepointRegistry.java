@@ -2,7 +2,11 @@ package io.keylane.coordinator.state;
 
 import io.keylane.coordinator.admin.SavepointLocation;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,29 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
                 .filter(location -> location.job().equals(jobName)
                         || location.jobInstanceId().equals(instanceId)
                         || location.equals(SavepointLocation.UNLISTED))
+                .toList();
+    }
+
+    /** Also includes those of each deleted job that lists a savepoint of the same instance, since a restore can give a job another name. */
+    public List<SavepointLocation> listErasedLocations(
+            String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+        Set<String> jobNames = new LinkedHashSet<>(Set.of(jobName));
+        List<String> formerNames;
+        do {
+            Set<String> instanceIds = locations.stream()
+                    .filter(location -> jobNames.contains(location.job()))
+                    .map(SavepointLocation::jobInstanceId)
+                    .collect(Collectors.toSet());
+            formerNames = locations.stream()
+                    .filter(location -> instanceIds.contains(location.jobInstanceId()))
+                    .map(SavepointLocation::job)
+                    .filter(name -> jobFinder.apply(name) == null)
+                    .toList();
+        } while (jobNames.addAll(formerNames));
+        JobRecord job = jobFinder.apply(jobName);
+        return jobNames.stream()
+                .flatMap(name -> listLocations(name, job == null ? null : job.instanceId()).stream())
+                .distinct()
                 .toList();
     }
 

@@ -9,7 +9,6 @@ import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.ErasureRegistry;
-import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.StoredErasure;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.EditMessage.PurgeResponse;
@@ -251,8 +250,7 @@ public final class ErasureScheduler {
     }
 
     private List<SavepointLocation> listSavepoints(StoredErasure erasure) {
-        JobRecord job = context.state.findJob(erasure.jobName());
-        return context.state.getSavepoints().listLocations(erasure.jobName(), job == null ? null : job.instanceId());
+        return context.state.getSavepoints().listErasedLocations(erasure.jobName(), context.state::findJob);
     }
 
     private static boolean isSameSavepoint(SavepointLocation first, SavepointLocation second) {
