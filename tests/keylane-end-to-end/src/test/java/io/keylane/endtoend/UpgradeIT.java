@@ -116,6 +116,10 @@ class UpgradeIT extends AccountClusterFixture {
         runCommand("cluster add-job", addition, "--class-path", second, "--", euOutput, "previous-argument")
                 .requireSuccess();
         runCommand("cluster upgrade", "--job", "tally", "--class-path", third).requireSuccess();
+        List<?> secondJob = List.of("--config", directory.resolve("config/worker-1.properties"));
+        Keylane.runCommand("savepoint", "schedule", secondJob, "--keep", 1, directory.resolveSibling("series"))
+                .requireSuccess();
+        assertThat(cluster.createClient("eu").listSavepoints("eu")).hasSize(1);
 
         cluster.killNode("worker-1");
         runCommand("cluster add-job", addition, "--", euOutput).requireSuccess();

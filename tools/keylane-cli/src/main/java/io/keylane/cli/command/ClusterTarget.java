@@ -86,6 +86,28 @@ final class ClusterTarget {
         return cluster != null ? cluster.loadConfiguration(cluster.findWorker(jobName)) : loadConfiguration();
     }
 
+    /** Selects the configuration's job, or else the only one, so that later requests do not depend on which other jobs the cluster has. */
+    void selectJob() {
+        if (jobName != null) {
+            return;
+        }
+        String configuredName = findConfiguredName();
+        jobName = configuredName != null
+                        && (findLocalCluster() != null
+                                || createClient().describeCluster().jobs().stream()
+                                        .anyMatch(job -> job.name().equals(configuredName)))
+                ? configuredName
+                : createClient().getStatus().job();
+    }
+
+    private @Nullable String findConfiguredName() {
+        try {
+            return WorkerConfiguration.getJobName(loadWorkerConfiguration());
+        } catch (StartupException noSingleJob) {
+            return null;
+        }
+    }
+
     /** Requires {@link #loadJob}, or the option. */
     String getJobName() {
         return Objects.requireNonNull(jobName);

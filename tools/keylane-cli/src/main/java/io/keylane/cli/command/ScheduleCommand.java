@@ -82,6 +82,7 @@ final class ScheduleCommand implements Callable<Integer> {
         }
         SavepointStorage parent = parentAddress.openStorage(accessOption.createAccess(target.loadConfiguration()));
         JobGraph graph = portableOption.loadJob(target);
+        target.selectJob();
         long startNanos = System.nanoTime();
         target.runOperation(client -> runRound(client, parent, graph));
         for (Duration delay = interval; interval != null && delay != null; ) {
