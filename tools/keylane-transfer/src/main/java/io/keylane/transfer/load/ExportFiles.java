@@ -63,6 +63,10 @@ public final class ExportFiles implements ImportSource {
     private final JobWatermarks watermarks;
     private final BitSet omittedStateIds;
     private final StateCatalog catalog;
+
+    /** {@code catalog} without the time of the command, which identifies the input in each repetition. */
+    private final StateCatalog repeatableCatalog;
+
     private final List<StateFormat> formats;
     private final ExpectedEntries expectedEntries;
     private final ExecutorService parsers = Executors.newFixedThreadPool(THREAD_COUNT);
@@ -88,11 +92,10 @@ public final class ExportFiles implements ImportSource {
         HeaderFile headerFile = findHeader(files);
         headerPath = headerFile.path();
         header = headerFile.header();
-        catalog = ExportedRollingStates.markMissedInput(
-                header,
-                StateCatalog.EMPTY.withSchemas(
-                        ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph))),
-                System.currentTimeMillis());
+        StateCatalog declared = StateCatalog.EMPTY.withSchemas(
+                ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));
+        catalog = ExportedRollingStates.markMissedInput(header, declared, System.currentTimeMillis());
+        repeatableCatalog = ExportedRollingStates.markMissedInput(header, declared, 0);
         formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
         expectedEntries = new ExpectedEntries(
                 Objects.requireNonNullElse(header.entryCount(), 0L), header.findEntryChecksum(formats));
@@ -240,7 +243,8 @@ public final class ExportFiles implements ImportSource {
 
     /** Another header, job version or lowering gives the same lines another meaning. */
     private String getProgressPrefix() {
-        return UUID.nameUUIDFromBytes((header + " " + catalog + " " + options.maxWatermark()).getBytes(UTF_8)) + " ";
+        return UUID.nameUUIDFromBytes((header + " " + repeatableCatalog + " " + options.maxWatermark()).getBytes(UTF_8))
+                + " ";
     }
 
     /** Returns whether any chunk is pending. */

@@ -1,5 +1,7 @@
 package io.keylane.transfer.savepoint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -62,6 +65,8 @@ public final class ConvertedImport {
         return new RunSavepoint(
                 new RunSource(new SavepointDirectory(workDirectory, SavepointAccess.LOCAL), runs),
                 manifest,
+                // The catalog may have the time of the command.
+                UUID.nameUUIDFromBytes((fileIds + " " + runs).getBytes(UTF_8)).getMostSignificantBits(),
                 () -> manifest,
                 null,
                 SavepointLock.NONE);

@@ -33,9 +33,11 @@ final class RunSavepoint implements Savepoint {
     private final @Nullable Path workDirectory;
     private final SavepointLock lock;
 
+    /** A load continues an earlier one with the same {@code inputChecksum}. */
     RunSavepoint(
             RunSource source,
             SavepointManifest manifest,
+            long inputChecksum,
             ManifestReader manifestReader,
             @Nullable Path workDirectory,
             SavepointLock lock)
@@ -48,7 +50,7 @@ final class RunSavepoint implements Savepoint {
         this.manifestReader = manifestReader;
         // A damaged list must fail before the load.
         PendingErasures.readErasures(source.storage(), manifest);
-        restoreProgress = "runs " + manifest.computeChecksum();
+        restoreProgress = "runs " + inputChecksum;
         source.storage().checkRunSizes(runs);
     }
 

@@ -52,6 +52,7 @@ public interface Savepoint extends StateSource {
                 : new RunSavepoint(
                         new RunSource(storage, runs),
                         manifest,
+                        manifest.computeChecksum(),
                         () -> SavepointManifest.readManifest(storage),
                         workDirectory,
                         lock);

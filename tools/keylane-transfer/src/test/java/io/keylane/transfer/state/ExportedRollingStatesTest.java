@@ -72,6 +72,19 @@ class ExportedRollingStatesTest {
     }
 
     @Test
+    void identifiesFilesEquallyInLaterCommand() throws IOException {
+        ObjectNode header = exportWithoutState().without("max_out_of_orderness");
+        try (ExportFiles first = TestExports.openExport(directory, header, ROLLING_JOB, ImportOptions.DEFAULT)) {
+            for (long firstMillis = System.currentTimeMillis(); System.currentTimeMillis() == firstMillis; ) {
+                Thread.onSpinWait();
+            }
+            try (var second = new ExportFiles(List.of(directory), ROLLING_JOB, ImportOptions.DEFAULT)) {
+                assertThat(second.listFileIds()).isEqualTo(first.listFileIds());
+            }
+        }
+    }
+
+    @Test
     void treatsStatesOfApplicationHeaderAsComplete() throws IOException {
         assertThat(importState(exportWithoutState().without("checkpoint")).computeMaxMissedEventTime())
                 .isEqualTo(Long.MIN_VALUE);
