@@ -1,12 +1,21 @@
 package io.keylane.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.admin.ClusterClient;
 import io.keylane.s3server.LocalS3Server;
+import io.keylane.transfer.savepoint.SavepointAccess;
+import io.keylane.transfer.savepoint.SavepointAddress;
+import io.keylane.transfer.savepoint.SavepointSeries;
+import io.keylane.transfer.savepoint.SavepointStorage;
+import io.keylane.transfer.savepoint.SavepointWriter;
+import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -80,6 +89,21 @@ class ObjectStorageIT extends AccountClusterFixture {
         runCommand("savepoint delete", SECOND).requireSuccess();
         assertThat(server.listFiles("")).isEmpty();
         assertThat(runCommand("savepoint list").requireSuccess().output()).isEmpty();
+    }
+
+    @Test
+    void savesNoSuccessorInSeriesOfReplacedJob() throws IOException {
+        ClusterClient client = cluster.createClient(BulkJob.NAME);
+        SavepointStorage parent =
+                new SavepointAddress(directory.resolveSibling("series").toString()).openStorage(SavepointAccess.LOCAL);
+        SavepointSeries.Round round = new SavepointSeries(
+                        parent, PinnedScan.describeCheckpoint(client).jobInstanceId())
+                .planRound(Instant.now());
+        runCommand("backup", FIRST).requireSuccess();
+        runCommand("savepoint restore", "--replace", FIRST).requireSuccess();
+
+        assertThatThrownBy(() -> SavepointWriter.createForRound(client, round).writeSavepoint(null))
+                .hasMessageContaining("was replaced");
     }
 
     @Test

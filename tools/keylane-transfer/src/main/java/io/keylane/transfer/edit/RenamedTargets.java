@@ -15,7 +15,9 @@ final class RenamedTargets {
         if (savedInstanceId.equals(request.deletions().jobInstanceId())) {
             return List.of();
         }
-        var declared = new StateCatalog(StateSchema.describeGraph(request.graph()));
+        var declared = new StateCatalog(StateSchema.describeGraph(request.graph()).stream()
+                .filter(schema -> !schema.isRemoved())
+                .toList());
         return Stream.concat(
                         selectCandidates(List.of(request.operator()), listOperators(saved), listOperators(declared)),
                         selectCandidates(

@@ -75,6 +75,9 @@ record SavepointErasures(
         for (SavepointAddress address : addresses) {
             try {
                 SavepointStorage storage = address.openStorage(savepointAccess);
+                if (!isDeferred) {
+                    requireListedSharers(storage);
+                }
                 SavepointEraser.Rewrite rewrite = SavepointEraser.eraseKeys(storage, request, isDeferred, lockTimeout);
                 allMatchedIndexes.addAll(rewrite.matchedIndexes());
                 SavepointManifest manifest = SavepointManifest.readManifest(storage);
@@ -106,6 +109,17 @@ record SavepointErasures(
                     .formatted(String.join("; ", unreachedSavepoints)));
         }
         return allMatchedIndexes;
+    }
+
+    /** A rewrite would lose the evidence of which runs have the keys, so a repeated erasure would no longer name these savepoints. */
+    private void requireListedSharers(SavepointStorage storage) throws IOException {
+        for (SavepointStorage sharer : storage.listIncompleteSharers()) {
+            if (new RegisteredSavepoints(client, jobName).findLocations(sharer).isEmpty()) {
+                throw new StartupException(
+                        "the interrupted savepoint %s shares its runs: run 'keylane savepoint delete' for that one"
+                                .formatted(sharer));
+            }
+        }
     }
 
     /** Returns the current locations of the savepoints that are listed now. The writer of any other finds the erasure, and saves a later checkpoint. */

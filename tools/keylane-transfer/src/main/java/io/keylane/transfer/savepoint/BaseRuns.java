@@ -5,17 +5,21 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The run files of the savepoint in {@code baseDirectory}, which a new savepoint shares. */
 record BaseRuns(Path baseDirectory) {
     /**
-     * Links all runs into {@code directory}, where the cleanup deletes the unused ones. Only the holder of its lock may call this: a link has
+     * Links {@code runIds} into {@code directory}, where the cleanup deletes the unused ones. Only the holder of its lock may call this: a link has
      * its content before a fence could be checked, so an assistant's could restore erased entries.
      */
-    void linkFiles(Path directory) throws IOException {
+    void linkFiles(Path directory, Set<Long> runIds) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(
-                baseDirectory, file -> RunFile.isRunFile(file) && !RunFile.isPartialFile(file))) {
+                baseDirectory,
+                file -> RunFile.isRunFile(file)
+                        && !RunFile.isPartialFile(file)
+                        && runIds.contains(RunFile.parseRunId(file)))) {
             for (Path file : files) {
                 try {
                     Files.createLink(directory.resolve(file.getFileName()), file);

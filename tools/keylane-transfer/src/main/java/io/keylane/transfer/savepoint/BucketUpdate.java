@@ -60,12 +60,11 @@ final class BucketUpdate implements SavepointUpdate {
     }
 
     Creation beginCreation(@Nullable SavepointBase base) throws IOException {
-        Set<String> sharedNames =
-                new HashSet<>(base == null ? List.of() : base.runs().listObjectNames());
+        Set<String> interruptedNames = new HashSet<>();
         String earlierKey = null;
         for (ObjectName name : earlierReferences) {
             RunPool.References interrupted = pool.readReferences(name);
-            sharedNames.addAll(interrupted.names());
+            interruptedNames.addAll(interrupted.names());
             earlierKey = interrupted.wrappedKey();
         }
         DataKey key = savepoint
@@ -73,11 +72,14 @@ final class BucketUpdate implements SavepointUpdate {
                 .keys()
                 .selectKey(base == null ? earlierKey : base.runs().wrappedKey());
         addReferences(List.of(uploadDirectory), key.wrappedKey());
-        return new Creation(
-                this,
-                key,
-                new RunUploader(
-                        savepoint, new RunObjectNames(uploadDirectory, key), () -> shareObjects(sharedNames, key)));
+        SavepointRuns baseRuns = base == null ? SavepointRuns.NONE : base.runs();
+        return new Creation(this, key, new RunUploader(savepoint, new RunObjectNames(uploadDirectory, key), runIds -> {
+            Set<String> names = new HashSet<>(interruptedNames);
+            baseRuns.listRuns().stream()
+                    .filter(run -> run.object() != null && runIds.contains(run.parseId()))
+                    .forEach(run -> names.add(run.object()));
+            return shareObjects(names, key);
+        }));
     }
 
     /** References {@code names}, and returns the size of each of their objects that no collection can delete any more. */

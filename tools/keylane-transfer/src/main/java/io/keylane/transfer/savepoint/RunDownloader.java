@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,9 @@ final class RunDownloader implements RunTransfer {
     }
 
     @Override
-    public void shareBaseRuns() throws IOException {
+    public void shareBaseRuns(Set<Long> runIds) throws IOException {
         if (base != null) {
-            base.linkFiles(directory);
+            base.linkFiles(directory, runIds);
         }
     }
 

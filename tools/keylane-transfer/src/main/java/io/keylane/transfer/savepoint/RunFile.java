@@ -5,6 +5,7 @@ import io.keylane.storage.savepoint.RunCodec;
 import io.keylane.storage.savepoint.SavedRunReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -38,6 +39,10 @@ final class RunFile {
 
     private static String formatKeyInfix(DataKey key) {
         return "." + key.computeFingerprint() + "-";
+    }
+
+    static long parseRunId(Path file) {
+        return HexFormat.fromHexDigitsToLong(file.getFileName().toString().split("[-.]", 4)[2]);
     }
 
     static Path getFinalPath(Path partialFile) {

@@ -176,15 +176,19 @@ record RunPool(ObjectStore store, ObjectName parent) {
 
     private Set<String> readReferencedNames() throws IOException {
         Set<String> names = ConcurrentHashMap.newKeySet();
-        runForEach(listSavepoints(), savepoint -> {
-            for (ObjectName references : listReferences(savepoint)) {
-                names.addAll(readReferences(references).names);
-            }
-        });
+        runForEach(listSavepoints(), savepoint -> names.addAll(readReferencedNames(savepoint)));
         return names;
     }
 
-    private List<ObjectName> listSavepoints() throws IOException {
+    Set<String> readReferencedNames(ObjectName savepoint) throws IOException {
+        Set<String> names = new HashSet<>();
+        for (ObjectName references : listReferences(savepoint)) {
+            names.addAll(readReferences(references).names);
+        }
+        return names;
+    }
+
+    List<ObjectName> listSavepoints() throws IOException {
         return store.listDirectories(parent).stream()
                 .filter(name -> !name.equals(DIRECTORY_NAME))
                 .map(parent::resolveChild)

@@ -3,14 +3,16 @@ package io.keylane.transfer.savepoint;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Moves runs from the storage nodes into one kind of {@link SavepointStorage}. Many threads call {@link #saveRun} at once. */
 interface RunTransfer {
     int getStreamCount(int nodeCount);
 
-    /** Only the command that began the creation calls this, once the savepoint is registered. */
-    default void shareBaseRuns() throws IOException {}
+    /** Only the command that began the creation calls this, once the savepoint is registered. It shares only {@code runIds}, since the
+     * other runs of the base may have erased entries, which an interrupted savepoint would keep. */
+    default void shareBaseRuns(Set<Long> runIds) throws IOException {}
 
     default void beginShards() throws IOException {}
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class RunUploader implements RunTransfer {
 
     interface SharedObjects {
         /** Returns the size of each object of the pool that the savepoint may share. */
-        Map<String, Long> referenceObjects() throws IOException;
+        Map<String, Long> referenceObjects(Set<Long> baseRunIds) throws IOException;
     }
 
     private record PoolObject(String name, long byteCount, boolean isVerified) {}
@@ -39,9 +40,9 @@ final class RunUploader implements RunTransfer {
     }
 
     @Override
-    public void shareBaseRuns() throws IOException {
+    public void shareBaseRuns(Set<Long> runIds) throws IOException {
         sharedObjects
-                .referenceObjects()
+                .referenceObjects(runIds)
                 .forEach((name, byteCount) -> objectsByContentId.putIfAbsent(
                         RunObjectNames.parseContentId(name), new PoolObject(name, byteCount, false)));
     }

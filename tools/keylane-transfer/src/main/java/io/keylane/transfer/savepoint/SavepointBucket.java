@@ -17,6 +17,7 @@ import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -115,6 +116,21 @@ final class SavepointBucket extends SavepointStorage {
     @Override
     List<String> listChildNames() throws IOException {
         return getStore().listDirectories(prefix);
+    }
+
+    @Override
+    public List<SavepointStorage> listIncompleteSharers() throws IOException {
+        RunPool pool = getPool();
+        byte[] manifest = readManifestBytes();
+        List<String> objectNames = manifest == null ? List.of() : ManifestEnvelope.parseObjectNames(manifest);
+        List<SavepointStorage> sharers = new ArrayList<>();
+        for (ObjectName sibling : pool.listSavepoints()) {
+            if (!getStore().listObjects(sibling, SavepointManifest.FILE_NAME).containsKey(SavepointManifest.FILE_NAME)
+                    && !Collections.disjoint(pool.readReferencedNames(sibling), objectNames)) {
+                sharers.add(new SavepointBucket(sibling, access));
+            }
+        }
+        return sharers;
     }
 
     @Override

@@ -50,6 +50,11 @@ public abstract sealed class SavepointStorage permits SavepointDirectory, Savepo
 
     abstract List<String> listChildNames() throws IOException;
 
+    /** Returns the incomplete savepoints whose references would keep runs of this one after its rewrite. */
+    public List<SavepointStorage> listIncompleteSharers() throws IOException {
+        return List.of();
+    }
+
     abstract SavepointStorage resolveChild(String name);
 
     /** Returns null if the savepoint is not complete. */

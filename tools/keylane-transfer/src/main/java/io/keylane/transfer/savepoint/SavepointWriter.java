@@ -97,7 +97,6 @@ public final class SavepointWriter {
         // Before the first run, because an interrupted savepoint holds state too.
         new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
         requireNoNewErasure(pin.checkpoint());
-        creation.transfer().shareBaseRuns();
         long creationEpochMillis = System.currentTimeMillis();
         var plan = new TransferPlan(
                 false,
@@ -158,6 +157,7 @@ public final class SavepointWriter {
     private DownloadedShards copyShards(TransferPlan plan, RunTransfer transfer) throws IOException {
         var copier = new ShardCopier(
                 client.getAccess(), plan, base == null ? SavepointRuns.NONE : base.runs(), transfer, copiedBytes);
+        transfer.shareBaseRuns(copier.listReusableRunIds());
         if (workDirectory == null) {
             return copier.downloadShards(shard -> true);
         }

@@ -63,10 +63,39 @@ final class ShardCopier implements SharedDownload.Downloader {
         finishedFractionsByShard = new double[plan.placement().getShardCount()];
     }
 
+    private interface ShardTask {
+        void runTask(BackupConnection connection, int shard) throws IOException;
+    }
+
+    /** Returns the runs of the base that a replica has at the pinned checkpoint. */
+    Set<Long> listReusableRunIds() throws IOException {
+        Set<Long> runIds = ConcurrentHashMap.newKeySet();
+        if (!baseRuns.shards().isEmpty()) {
+            runForEachShard((connection, shard) -> openReplicas(connection, shard, byteCount -> {}).stream()
+                    .flatMap(replica -> replica.listRuns().stream())
+                    .flatMap(listing -> listing.runs().stream())
+                    .map(RunSummary::runId)
+                    .filter(baseRuns.listRunIds(shard)::contains)
+                    .forEach(runIds::add));
+        }
+        return runIds;
+    }
+
     @Override
     public DownloadedShards downloadShards(SharedDownload.Claims claims) throws IOException {
-        Queue<Integer> shards = new ConcurrentLinkedQueue<>(interleaveShards());
         transfer.beginShards();
+        runForEachShard((connection, shard) -> {
+            if (claims.tryClaimShard(shard)) {
+                copyShard(connection, shard);
+            }
+            recordProgress(shard, 1, 0);
+        });
+        transfer.finishShards();
+        return new DownloadedShards(formatVersion.get(), Map.copyOf(runsByShard));
+    }
+
+    private void runForEachShard(ShardTask task) throws IOException {
+        Queue<Integer> shards = new ConcurrentLinkedQueue<>(interleaveShards());
         List<BackupConnection> connections = new ArrayList<>();
         try {
             List<Futures.Task> streams = new ArrayList<>();
@@ -79,10 +108,7 @@ final class ShardCopier implements SharedDownload.Downloader {
                 BackupConnection connection = connections.get(connectionIndex);
                 streams.add(() -> {
                     for (Integer shard = shards.poll(); shard != null; shard = shards.poll()) {
-                        if (claims.tryClaimShard(shard)) {
-                            copyShard(connection, shard);
-                        }
-                        recordProgress(shard, 1, 0);
+                        task.runTask(connection, shard);
                     }
                 });
             }
@@ -90,8 +116,6 @@ final class ShardCopier implements SharedDownload.Downloader {
         } finally {
             connections.forEach(BackupConnection::close);
         }
-        transfer.finishShards();
-        return new DownloadedShards(formatVersion.get(), Map.copyOf(runsByShard));
     }
 
     /** Returns the shards of all first replicas in turn, so that all nodes send at once. */
@@ -117,11 +141,14 @@ final class ShardCopier implements SharedDownload.Downloader {
         AtomicLong shardBytes = new AtomicLong();
         LongConsumer progressListener = byteCount ->
                 recordProgress(shard, (double) byteCount / (double) Math.max(1, shardBytes.get()), byteCount);
-        List<PinnedReplica> replicas = IntStream.range(0, Placement.REPLICA_COUNT)
+        copyFromAnyReplica(openReplicas(connection, shard, progressListener), shardBytes);
+    }
+
+    private List<PinnedReplica> openReplicas(BackupConnection connection, int shard, LongConsumer progressListener) {
+        return IntStream.range(0, Placement.REPLICA_COUNT)
                 .<PinnedReplica>mapToObj(index ->
                         new RemoteReplica(connection, plan, getReplicaName(shard, index), shard, progressListener))
                 .toList();
-        copyFromAnyReplica(replicas, shardBytes);
     }
 
     /** A node whose object storage has failed comes last, because each of its failures takes all attempts of a request. */

@@ -2,6 +2,7 @@ package io.keylane.transfer.edit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.JobGraph;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.savepoint.TestSavepoints;
@@ -16,6 +17,16 @@ class RenamedTargetsTest {
     @Test
     void namesUnknownOperatorOfEarlierInstanceThatLacksTarget() {
         assertThat(RenamedTargets.listCandidates(REQUEST, "earlier", createCatalog("former")))
+                .containsExactly("former");
+    }
+
+    @Test
+    void namesOperatorWhoseRemovalTheJobConfirms() {
+        JobGraph graph = TestSavepoints.buildGraph();
+        graph.confirmRemoval("former");
+        var request = new ErasureRequest("id", graph, "counts", List.of(), REQUEST.keySerializer());
+
+        assertThat(RenamedTargets.listCandidates(request, "earlier", createCatalog("former")))
                 .containsExactly("former");
     }
 

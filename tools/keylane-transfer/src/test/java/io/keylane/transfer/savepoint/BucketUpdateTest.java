@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,7 +67,7 @@ class BucketUpdateTest {
     void keepsSharedRunWhenBaseIsDeletedDuringIncrement() throws IOException {
         SavepointManifest manifest = createSavepoint(first);
         SavepointUpdate.Creation creation = second.beginCreation(SavepointBase.readBase(first));
-        creation.transfer().shareBaseRuns();
+        creation.transfer().shareBaseRuns(SavepointBase.readBase(first).runs().listRunIds(0));
 
         first.deleteSavepoint();
         creation.update().commitManifest(manifest);
@@ -135,6 +136,18 @@ class BucketUpdateTest {
         first.deleteSavepoint();
 
         assertThat(server.listFiles(RunPool.DIRECTORY_NAME)).isEmpty();
+    }
+
+    @Test
+    void keepsRunsOfBaseForInterruptedIncrementOnlyIfItNeedsThem() throws IOException {
+        createSavepoint(first);
+        SavepointUpdate.Creation creation = second.beginCreation(SavepointBase.readBase(first));
+        creation.transfer().shareBaseRuns(Set.of());
+        assertThat(first.listIncompleteSharers()).isEmpty();
+
+        creation.transfer().shareBaseRuns(SavepointBase.readBase(first).runs().listRunIds(0));
+
+        assertThat(first.listIncompleteSharers()).singleElement().hasToString(second.toString());
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,8 +137,10 @@ class RunFileTest {
         assertThat(Files.isSameFile(newFile, file)).isFalse();
 
         Files.delete(newFile);
-        base.linkFiles(newDirectory);
-        base.linkFiles(newDirectory);
+        base.linkFiles(newDirectory, Set.of(runId + 1));
+        assertThat(newFile).doesNotExist();
+        base.linkFiles(newDirectory, Set.of(runId));
+        base.linkFiles(newDirectory, Set.of(runId));
         assertThat(Files.isSameFile(newFile, file)).isTrue();
         assertThat(newDirectory).isDirectoryNotContaining(RunFile::isPartialFile);
     }

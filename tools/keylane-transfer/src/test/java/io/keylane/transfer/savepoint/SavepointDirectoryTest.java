@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.node.PrivateFiles;
+import io.keylane.protocol.Placement;
 import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
 import io.keylane.transfer.session.Futures;
 import java.io.IOException;
@@ -39,6 +40,7 @@ class SavepointDirectoryTest {
 
         try (RunFileWriter paused = RunFileWriter.createFenced(file, runId, killedCreation.key(), null);
                 SavepointUpdate.Creation creation = repeated.beginCreation(null)) {
+            assertThat(path).isDirectoryNotContaining(RunFile::isPartialFile);
             SavepointManifest manifest =
                     TestSavepoints.saveRuns(repeated, creation, TestSavepoints.INSTANCE_ID, 1, List.of(RUN));
             paused.appendPage(RUN.page());
@@ -83,6 +85,31 @@ class SavepointDirectoryTest {
         }
 
         Futures.getResult(creation);
+    }
+
+    @Test
+    void assistsNoRestoreOfOtherSavepoint() throws IOException {
+        var monday = new SavepointDirectory(directory.resolve("monday"), SavepointAccess.LOCAL);
+        var tuesday = new SavepointDirectory(directory.resolve("tuesday"), SavepointAccess.LOCAL);
+        SavepointManifest manifest = TestSavepoints.createSavepoint(monday, null, RUN);
+        TestSavepoints.createSavepoint(tuesday, monday, TestSavepoints.INSTANCE_ID, 2, List.of(RUN));
+        var plan = new TransferPlan(
+                true,
+                1,
+                manifest.checkpoint(),
+                new Placement(1, List.of(), new int[0], List.of()),
+                tuesday.getAbsoluteAddress(),
+                null,
+                null,
+                RunFile.COMPRESSOR_VERSION,
+                Long.MIN_VALUE,
+                manifest.computeChecksum());
+
+        try (var unused = TransferGroup.createGroup(directory.resolve("work"), plan)) {
+            assertThatThrownBy(() -> new TransferAssistant(null, SavepointAccess.LOCAL)
+                            .assistTransfer(directory.resolve("work")))
+                    .hasMessageContaining("has another savepoint");
+        }
     }
 
     /** Returns once {@code task} waits for a lock. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.storage.object.ObjectName;
 import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
+import io.keylane.transfer.state.ErasureRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,6 +33,10 @@ class SharedStorePropertyTest {
     private static final int MAX_CONCURRENT_COUNT = 4;
     private static final int KEPT_COUNT = 2;
     private static final List<String> MANUAL_NAMES = List.of("monday", "tuesday");
+
+    /** The frequencies of create, schedule, delete and erase. Each seed has one of these. */
+    private static final List<String> WORKLOADS = List.of("ccsssddee", "ccccsddde", "csssssdde", "ccsdeeeeeeee");
+
     private static final List<TestRun> RUNS = Stream.of("a", "b", "c", "d")
             .map(prefix -> TestSavepoints.createRun(prefix + "x", prefix + "y"))
             .toList();
@@ -56,6 +61,8 @@ class SharedStorePropertyTest {
     private final IdentityHashMap<byte[], SavepointManifest> manifestsByBytes = new IdentityHashMap<>();
     private Map<String, SavepointManifest> intactManifestsByName = Map.of();
     private Random random;
+    private String commandKinds;
+    private String previousName = MANUAL_NAMES.get(0);
     private int minSeriesCount;
 
     static LongStream generateSeeds() {
@@ -66,6 +73,7 @@ class SharedStorePropertyTest {
     @MethodSource("generateSeeds")
     void restoresEachConfirmedSavepoint(long seed) throws IOException {
         random = new Random(seed);
+        commandKinds = WORKLOADS.get((int) (seed % WORKLOADS.size()));
         var interleaver = new CommandInterleaver(store.objects, random);
         for (int startedCount = 0; startedCount < COMMAND_COUNT || !interleaver.isIdle(); ) {
             if (startedCount < COMMAND_COUNT
@@ -101,22 +109,28 @@ class SharedStorePropertyTest {
     private CommandInterleaver.Command selectCommand() throws IOException {
         List<String> names = new ArrayList<>(listNames());
         names.add(MANUAL_NAMES.get(0));
-        // The newest savepoint is the one that other commands are writing.
-        String name = names.get(random.nextBoolean() ? Math.max(0, names.size() - 2) : random.nextInt(names.size()));
-        String manualName = MANUAL_NAMES.get(random.nextInt(MANUAL_NAMES.size()));
-        return switch (random.nextInt(10)) {
-            case 0, 1 ->
+        // Commands conflict on the previous command's savepoint, and on the newest one.
+        String name =
+                switch (random.nextInt(4)) {
+                    case 0 -> names.get(random.nextInt(names.size()));
+                    case 1 -> names.get(Math.max(0, names.size() - 2));
+                    default -> previousName;
+                };
+        previousName = name;
+        String manualName = MANUAL_NAMES.contains(name) ? name : MANUAL_NAMES.get(random.nextInt(MANUAL_NAMES.size()));
+        String baseName = names.get(random.nextInt(names.size()));
+        return switch (commandKinds.charAt(random.nextInt(commandKinds.length()))) {
+            case 'c' ->
                 client -> createSavepoint(
                         openSavepoint(client, manualName),
-                        intactManifestsByName.containsKey(name) ? openSavepoint(client, name) : null);
-            case 2, 3, 4 -> this::runRound;
-            case 5, 6 -> client -> deleteSavepoint(client, name, true);
+                        intactManifestsByName.containsKey(baseName) ? openSavepoint(client, baseName) : null);
+            case 's' -> this::runRound;
+            case 'd' -> client -> deleteSavepoint(client, name, true);
             default -> client -> eraseKey(client, name);
         };
     }
 
-    private ExpectedSavepoint createSavepoint(SavepointStorage storage, @Nullable SavepointStorage base)
-            throws IOException {
+    private void createSavepoint(SavepointStorage storage, @Nullable SavepointStorage base) throws IOException {
         int firstIndex = random.nextInt(RUNS.size() - 1);
         List<TestRun> runs = RUNS.subList(firstIndex, firstIndex + 2);
         ExpectedSavepoint savepoint = new ExpectedSavepoint();
@@ -125,15 +139,13 @@ class SharedStorePropertyTest {
         savepointsByEpoch.add(savepoint);
         TestSavepoints.createSavepoint(storage, base, TestSavepoints.INSTANCE_ID, savepointsByEpoch.size() - 1, runs);
         savepoint.isConfirmed = true;
-        return savepoint;
     }
 
     private void runRound(MemoryObjectStore client) throws IOException {
         var series = new SavepointSeries(client.openStorage("job"), TestSavepoints.INSTANCE_ID);
         SavepointSeries.Round round = series.planRound(Instant.EPOCH.plusSeconds(savepointsByEpoch.size()));
-        if (!createSavepoint(round.storage(), round.base()).isDeleted) {
-            minSeriesCount = Math.min(KEPT_COUNT, minSeriesCount + 1);
-        }
+        createSavepoint(round.storage(), round.base());
+        checkInvariants();
         series.deleteExpired(round, KEPT_COUNT, storage -> deleteSavepoint(client, getName(storage), false));
     }
 
@@ -169,18 +181,18 @@ class SharedStorePropertyTest {
     private void eraseKey(MemoryObjectStore client, String name) throws IOException {
         SavepointManifest manifest = intactManifestsByName.get(name);
         String key = RUNS.get(random.nextInt(RUNS.size())).keys().get(0);
-        boolean hasOperator = random.nextInt(3) > 0;
-        boolean isDeferred = !hasOperator || random.nextBoolean();
+        boolean hasOperator = random.nextBoolean();
+        boolean rewrites = hasOperator && random.nextInt(4) > 0;
+        ErasureRequest request = TestSavepoints.createErasure(hasOperator ? "counts" : "other", List.of(key));
         if (hasOperator) {
             requestedKeysByName.computeIfAbsent(name, unused -> new HashSet<>()).add(key);
         }
-        SavepointEraser.eraseKeys(
-                openSavepoint(client, name),
-                TestSavepoints.createErasure(hasOperator ? "counts" : "other", List.of(key)),
-                isDeferred,
-                Duration.ZERO);
+        SavepointEraser.eraseKeys(openSavepoint(client, name), request, true, Duration.ZERO);
         if (hasOperator && manifest != null) {
             getExpected(manifest).erasedKeys.add(key);
+        }
+        if (rewrites) {
+            SavepointEraser.eraseKeys(openSavepoint(client, name), request, false, Duration.ZERO);
         }
     }
 
@@ -205,6 +217,7 @@ class SharedStorePropertyTest {
                 minSeriesCount = Math.max(0, minSeriesCount - 1);
             }
         });
+        minSeriesCount = Math.max(minSeriesCount, Math.min(KEPT_COUNT, countConfirmedRounds()));
         for (ExpectedSavepoint savepoint : savepointsByEpoch) {
             assertThat(!savepoint.isConfirmed || savepoint.isDeleted || isIntact(savepoint))
                     .as("The confirmed savepoint %s has its manifest and its runs", savepoint.name)
@@ -215,6 +228,22 @@ class SharedStorePropertyTest {
                         .count())
                 .as("The number of valid savepoints in the series")
                 .isGreaterThanOrEqualTo(minSeriesCount);
+    }
+
+    /** A round may still delete a savepoint in favor of a newer one that the operator has deleted, so only later ones count. */
+    private int countConfirmedRounds() {
+        List<ExpectedSavepoint> series = savepointsByEpoch.stream()
+                .filter(savepoint -> !MANUAL_NAMES.contains(savepoint.name))
+                .toList();
+        String lastDeletedName = series.stream()
+                .filter(savepoint -> savepoint.isDeletedByOperator)
+                .map(savepoint -> savepoint.name)
+                .max(String::compareTo)
+                .orElse("");
+        return (int) series.stream()
+                .filter(savepoint ->
+                        savepoint.isConfirmed && isIntact(savepoint) && savepoint.name.compareTo(lastDeletedName) > 0)
+                .count();
     }
 
     private boolean isIntact(ExpectedSavepoint savepoint) {

@@ -44,12 +44,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads savepoints of one shard without a cluster. Each key has one timer. */
 public final class TestSavepoints {
     static final String INSTANCE_ID = "aaaaaaaa-1";
-    static final JobGraph GRAPH = JobGraph.buildGraph(new CountJob(), List.of());
+    static final JobGraph GRAPH = buildGraph();
 
     private static final StateCatalog CATALOG = new StateCatalog(StateSchema.describeGraph(GRAPH));
 
@@ -119,6 +120,10 @@ public final class TestSavepoints {
         }
     }
 
+    public static JobGraph buildGraph() {
+        return JobGraph.buildGraph(new CountJob(), List.of());
+    }
+
     static TestRun createRun(String... keys) {
         ByteWriter entries = new ByteWriter();
         for (String key : keys) {
@@ -174,7 +179,8 @@ public final class TestSavepoints {
             long epoch,
             List<TestRun> runs)
             throws IOException {
-        creation.transfer().shareBaseRuns();
+        creation.transfer()
+                .shareBaseRuns(runs.stream().map(run -> run.summary.runId()).collect(Collectors.toSet()));
         creation.transfer().beginShards();
         List<SavedRun> savedRuns = new ArrayList<>();
         for (TestRun run : runs) {
