@@ -37,7 +37,7 @@ public final class PlacementPlanner {
     private final boolean areAllNodesKnown;
 
     private PlacementPlanner(
-            Placement placement, int[] shardWeights, List<StorageNodeView> nodes, Set<String> cutOffNodes) {
+            Placement placement, ShardWeights shardWeights, List<StorageNodeView> nodes, Set<String> cutOffNodes) {
         this.cutOffNodes = cutOffNodes;
         this.placement = placement;
         this.nodes = nodes;
@@ -98,7 +98,7 @@ public final class PlacementPlanner {
      */
     public static @Nullable Placement advancePlacement(
             Placement placement,
-            int[] shardWeights,
+            ShardWeights shardWeights,
             List<StorageNodeView> nodes,
             Set<String> cutOffNodes,
             int checkpointVersion,

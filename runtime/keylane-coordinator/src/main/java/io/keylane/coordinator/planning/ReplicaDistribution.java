@@ -2,6 +2,8 @@ package io.keylane.coordinator.planning;
 
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.ControlMessage.ShardSize;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -21,41 +23,55 @@ final class ReplicaDistribution {
     private final int[] shardWeights;
     private final int[] weightSums;
     private final int[] hostIds;
-    private final int[] maxWeightSums;
+
+    /** The space that each shard needs, and what each node has left for further ones. */
+    private final double[] shardBytes;
+
+    private final double[] spareBytes;
     private final int[] zoneIds;
     private final int[] shardCounts;
 
-    ReplicaDistribution(List<StorageNodeView> nodes, int[] replicas, int[] shardWeights) {
-        this.shardWeights = shardWeights;
+    ReplicaDistribution(List<StorageNodeView> nodes, int[] replicas, ShardWeights sizes) {
+        this.shardWeights = sizes.weights();
         this.nodes = nodes;
         List<String> zones = nodes.stream().map(StorageNodeView::zone).toList();
         this.zoneIds = zones.stream().mapToInt(zones::indexOf).toArray();
         this.shardCounts = new int[nodes.size()];
         this.weightSums = new int[nodes.size()];
+        this.shardBytes = estimateShardBytes(nodes, replicas, sizes.reportedBytes());
+        this.spareBytes = new double[nodes.size()];
         IntStream.range(0, replicas.length)
                 .forEach(index -> addReplica(index / Placement.REPLICA_COUNT, replicas[index]));
         List<String> hosts = nodes.stream().map(node -> node.endpoint().host()).toList();
         this.hostIds = hosts.stream().mapToInt(hosts::indexOf).toArray();
-        this.maxWeightSums = computeMaxWeightSums();
+        Arrays.setAll(spareBytes, node -> {
+            DiskUsage usage = nodes.get(node).diskUsage();
+            return Math.max(0, usage.freeBytes() - FREE_SPACE_FRACTION * usage.usedBytes());
+        });
     }
 
-    /** Attributes all stored bytes to this job, so it overestimates a shard if there are several jobs. */
-    private int[] computeMaxWeightSums() {
-        double usedBytes = 0;
-        int totalWeight = 0;
-        for (int node = 0; node < nodes.size(); node++) {
-            if (nodes.get(node).isAvailable() && shardCounts[node] > 0) {
-                usedBytes += nodes.get(node).diskUsage().usedBytes();
-                totalWeight += weightSums[node];
+    /**
+     * The small shards share the stored bytes that the reported sizes leave. That overestimates them if there are several
+     * jobs, but none is larger than the sizes that nodes report.
+     */
+    private static double[] estimateShardBytes(List<StorageNodeView> nodes, int[] replicas, long[] reportedBytes) {
+        double remainingBytes = Arrays.stream(replicas)
+                .distinct()
+                .mapToObj(nodes::get)
+                .filter(StorageNodeView::isAvailable)
+                .mapToDouble(node -> node.diskUsage().usedBytes())
+                .sum();
+        int smallCount = 0;
+        for (int index = 0; index < replicas.length; index++) {
+            if (nodes.get(replicas[index]).isAvailable()) {
+                long byteCount = reportedBytes[index / Placement.REPLICA_COUNT];
+                remainingBytes -= byteCount;
+                smallCount += byteCount == 0 ? 1 : 0;
             }
         }
-        double shardBytes = (1 + FREE_SPACE_FRACTION) * usedBytes / Math.max(1, totalWeight);
-        return IntStream.range(0, nodes.size())
-                .map(node -> {
-                    DiskUsage usage = nodes.get(node).diskUsage();
-                    double spareBytes = Math.max(0, usage.freeBytes() - FREE_SPACE_FRACTION * usage.usedBytes());
-                    return shardBytes == 0 ? Integer.MAX_VALUE : (int) (weightSums[node] + spareBytes / shardBytes);
-                })
+        double smallBytes = Math.min(ShardSize.MIN_BYTES, Math.max(0, remainingBytes) / Math.max(1, smallCount));
+        return Arrays.stream(reportedBytes)
+                .mapToDouble(byteCount -> (1 + FREE_SPACE_FRACTION) * (byteCount == 0 ? smallBytes : byteCount))
                 .toArray();
     }
 
@@ -66,11 +82,13 @@ final class ReplicaDistribution {
     void addReplica(int shard, int node) {
         shardCounts[node]++;
         weightSums[node] += shardWeights[shard];
+        spareBytes[node] -= shardBytes[shard];
     }
 
     void moveReplica(int shard, int fromNode, int toNode) {
         shardCounts[fromNode]--;
         weightSums[fromNode] -= shardWeights[shard];
+        spareBytes[fromNode] += shardBytes[shard];
         addReplica(shard, toNode);
     }
 
@@ -103,7 +121,7 @@ final class ReplicaDistribution {
             }
             long cost = (long) computeOverlap(shardNodes, fromNode, node) << Integer.SIZE | weightSums[node];
             if (cost < bestCost
-                    && weightSums[node] + shardWeights[shard] <= maxWeightSums[node]
+                    && (shardBytes[shard] == 0 || shardBytes[shard] <= spareBytes[node])
                     && isEligible.test(node)) {
                 bestNode = node;
                 bestCost = cost;

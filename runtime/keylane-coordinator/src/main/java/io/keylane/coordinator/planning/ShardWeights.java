@@ -4,20 +4,24 @@ import io.keylane.protocol.message.ControlMessage.ShardSize;
 import java.util.Arrays;
 import java.util.List;
 
-/** How many typical shards each shard of a job counts for in its placement. Nearly all count for one. */
-public final class ShardWeights {
-    private ShardWeights() {}
-
+/**
+ * The sizes of a job's shards.
+ *
+ * @param weights how many typical shards each counts for in the balance of the nodes. Nearly all count for one.
+ * @param reportedBytes the size of each shard's largest replica, or 0 if it is too small to be reported
+ */
+public record ShardWeights(int[] weights, long[] reportedBytes) {
     /** {@code sizes} may have several replicas of a shard, and lacks the small shards. */
-    public static int[] computeWeights(int shardCount, List<ShardSize> sizes) {
+    public static ShardWeights computeWeights(int shardCount, List<ShardSize> sizes) {
         long[] byteCounts = new long[shardCount];
-        Arrays.fill(byteCounts, ShardSize.MIN_BYTES);
         sizes.stream()
-                .filter(size -> size.shard() < shardCount)
+                .filter(size -> size.shard() < shardCount && size.byteCount() >= ShardSize.MIN_BYTES)
                 .forEach(size -> byteCounts[size.shard()] = Math.max(byteCounts[size.shard()], size.byteCount()));
-        long medianBytes = Arrays.stream(byteCounts).sorted().toArray()[(shardCount - 1) / 2];
-        return Arrays.stream(byteCounts)
+        long medianBytes =
+                Math.max(ShardSize.MIN_BYTES, Arrays.stream(byteCounts).sorted().toArray()[(shardCount - 1) / 2]);
+        int[] weights = Arrays.stream(byteCounts)
                 .mapToInt(byteCount -> (int) Math.max(1, byteCount / medianBytes))
                 .toArray();
+        return new ShardWeights(weights, byteCounts);
     }
 }

@@ -127,6 +127,19 @@ final class PlacementPlannerTest {
         assertThat(advancePlacement().moves()).hasSize(4 * 10);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100,false", "190,false", "200,true"})
+    void movesLargeShardBesideSmallOnesOnlyIfItsReportedSizeFits(long freeMebibytes, boolean isMoved) {
+        createPlacement(3, 1);
+        shardBytes[0] = 155L << 20;
+        nodeCount = 4;
+        healthByNode.put(0, Health.LOST);
+        diskUsage = new DiskUsage(shardBytes[0], (freeMebibytes << 20) + shardBytes[0] / 4);
+
+        assertThat(advancePlacement().moves().stream().anyMatch(move -> move.shard() == 0))
+                .isEqualTo(isMoved);
+    }
+
     @Test
     void replacesLostReplicaOnDecommissionedNodeOnlyWhileItHoldsShardsOfAnyJob() {
         createPlacement(4, 3);
