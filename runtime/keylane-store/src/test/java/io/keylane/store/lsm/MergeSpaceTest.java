@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Merges on a disk that is nearly full. */
@@ -146,6 +147,26 @@ final class MergeSpaceTest {
         disk.setCapacityBytes(LIVE_BYTES * 3 / 2);
 
         assertThatThrownBy(() -> copyShard(source, 0, store, 0)).hasMessageContaining("No space left");
+    }
+
+    @KnownIssue("A tombstone counts as the mean entry of the shard's oldest run, whatever it hides.")
+    @Test
+    void failsToReclaimRemovedLargeValuesBesideManySmallOnes() {
+        Segment values = new Segment();
+        Segment removals = new Segment();
+        IntStream.range(0, 20_000).forEach(index -> values.put("small-" + index, "v"));
+        for (int index = 0; index < KEY_COUNT; index++) {
+            values.put("large-" + index, "v".repeat(VALUE_BYTES));
+            removals.delete("large-" + index);
+        }
+        for (Segment segment : List.of(values, removals)) {
+            store.applySegment(0, createPosition(++epoch), segment.encode());
+            store.requestFlush();
+            runtime.runFor(Duration.ofSeconds(30));
+        }
+
+        assertThatThrownBy(() -> assertThat(getUsedBytes(meters)).isLessThan(LIVE_BYTES))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
