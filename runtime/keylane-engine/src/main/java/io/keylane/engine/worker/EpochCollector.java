@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class EpochCollector {
     private final EpochStager stager;
     private final boolean isElastic;
+    private final AcknowledgmentThrottle throttle = new AcknowledgmentThrottle();
     private final Supplier<int[]> takeCursorLags;
     private final Supplier<ExchangeReplay.Progress> takeReplayProgress;
     private final Consumer<List<TaskCheckpoint>> onDurable;
@@ -136,13 +137,16 @@ final class EpochCollector {
         return positions;
     }
 
-    /** Returns the acknowledgments after the last committed one, and that one too if a partial checkpoint may repeat it. */
+    /**
+     * Returns the acknowledgments for the next report: those after the last committed one, and that one too if a partial
+     * checkpoint may repeat it.
+     */
     List<EpochAcknowledgment> getAcknowledgments() {
-        return Stream.concat(
+        return throttle.selectAcknowledgments(Stream.concat(
                         Stream.ofNullable(isElastic ? committedAcknowledgment : null),
                         acknowledgments.stream()
                                 .filter(acknowledgment -> !isWithdrawn && acknowledgment.epoch() <= durableEpoch))
-                .toList();
+                .toList());
     }
 
     /** Returns the oldest epoch that is not acknowledged. */
