@@ -36,10 +36,14 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(long seed, int storageNodeCount, Duration shardMoveDelay) {
+        this(seed, storageNodeCount, shardMoveDelay, 16);
+    }
+
+    ScriptedCluster(long seed, int storageNodeCount, Duration shardMoveDelay, int keyGroupCount) {
         CoordinatorSettings.Timeouts defaults = CoordinatorSettings.Timeouts.DEFAULTS;
         simulation = new SimulatedCluster(seed);
         settings = new CoordinatorSettings(
-                16,
+                keyGroupCount,
                 WORKER_NAMES.size(),
                 storageNodeCount,
                 CoordinatorSettings.Checkpoints.DEFAULTS,

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.api.Limits;
 import io.keylane.coordinator.CheckpointMode;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.leader.backup.JobBackups;
@@ -332,9 +333,12 @@ final class JobController {
         }
         CheckpointTracker checkpoints = getTracker(job);
         // A step that the log takes before the holders of the backup have reported could diverge from lost ones.
-        boolean mayAdvance = storage.hasHeardBackupHolders(job.placement());
+        // At most the last checkpoint lacks a backup, so the status can show the one before it.
+        boolean mayAdvance =
+                storage.hasHeardBackupHolders(job.placement()) && !context.barrier.isAwaitingAck(job.jobId());
         return Stream.<Supplier<@Nullable Change>>of(
                         () -> planLogLoss(job, checkpoints),
+                        () -> planKeyGroupFailure(job, checkpoints),
                         () -> scheduler.planFailure(job, checkpoints),
                         incidents::planChange,
                         this::planDeletion,
@@ -378,6 +382,23 @@ final class JobController {
                         new Lifecycle.LogLost(failure, scheduler.getRecentFailureCount(job) + 1),
                         List.of(),
                         checkpoints.getStreamPositions());
+    }
+
+    /** Releases up to 0.4.0 chose such a key group count for many input files. */
+    private @Nullable Change planKeyGroupFailure(JobRecord job, CheckpointTracker checkpoints) {
+        int keyGroupCount = job.placement().getShardCount();
+        if (keyGroupCount <= Limits.MAX_KEY_GROUP_COUNT
+                || (job.lifecycle() instanceof Lifecycle.Failed
+                        && !workers.hasResumingWorker(job)
+                        && workers.findReplayTool(job) == null)) {
+            return null;
+        }
+        String message =
+                ("The job has keyGroupCount=%d, but at most %d are possible. The release that created it has lost"
+                                + " the state of the keys beyond that limit, and their results may be wrong. Delete the job, and"
+                                + " process its input again")
+                        .formatted(keyGroupCount, Limits.MAX_KEY_GROUP_COUNT);
+        return scheduler.createFailureHalt(job, checkpoints, new Failure(true, message, "", -1, -1));
     }
 
     /** Returns whether a process that exists could resume a stopped job, although an operator waits for its stop. */

@@ -21,12 +21,17 @@ import java.util.stream.IntStream;
 public final class TaskAssigner {
     private static final int MIN_AUTOMATIC_KEY_GROUP_COUNT = 1024;
 
+    /** More partitions are usually files, and each key group costs the storage nodes memory. */
+    private static final int MAX_ALIGNED_PARTITION_COUNT = 4096;
+
     private TaskAssigner() {}
 
-    /** Returns the smallest multiple of the first source's partition count that is at least 1,024. */
+    /** Returns the smallest multiple of the first source's partition count that is at least 1,024, or 1,024 above 4,096 partitions. */
     public static int chooseKeyGroupCount(List<SourcePosition> positions) {
         int partitionCount = countFirstSourcePartitions(positions);
-        return (MIN_AUTOMATIC_KEY_GROUP_COUNT + partitionCount - 1) / partitionCount * partitionCount;
+        return partitionCount > MAX_ALIGNED_PARTITION_COUNT
+                ? MIN_AUTOMATIC_KEY_GROUP_COUNT
+                : (MIN_AUTOMATIC_KEY_GROUP_COUNT + partitionCount - 1) / partitionCount * partitionCount;
     }
 
     /** Returns the task of each key group. Requires {@code taskCount <= keyGroupCount}. */

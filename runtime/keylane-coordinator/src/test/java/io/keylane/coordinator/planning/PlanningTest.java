@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class PlanningTest {
     @ParameterizedTest
-    @CsvSource({"1,1024", "32,1024", "12,1032", "500,1500", "2000,2000"})
+    @CsvSource({"1,1024", "32,1024", "12,1032", "500,1500", "2000,2000", "4096,4096", "4097,1024", "33000,1024"})
     void choosesMultipleOfPartitionCount(int partitionCount, int expectedCount) {
         assertThat(TaskAssigner.chooseKeyGroupCount(createPositions(partitionCount)))
                 .isEqualTo(expectedCount);

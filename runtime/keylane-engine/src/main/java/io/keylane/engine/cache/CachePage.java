@@ -32,6 +32,7 @@ final class CachePage {
 
     private static final int SHARD_SHIFT = LENGTH_SHIFT + LENGTH_BITS;
     private static final int EPOCH_SHIFT = SHARD_SHIFT + Integer.numberOfTrailingZeros(Limits.MAX_KEY_GROUP_COUNT);
+    private static final long MAX_EPOCH = Long.MAX_VALUE >> EPOCH_SHIFT;
     private static final int CAPACITY_OFFSET = 8;
     private static final int SHORT_KEY_WORDS = 5;
     private static final VarHandle INT_VIEW =
@@ -71,6 +72,10 @@ final class CachePage {
 
     /** Makes the entry the indexed version that {@code epoch} has written. */
     void writeEntry(int offset, long epoch, int shard, byte[] body, int bodyOffset, int length) {
+        if (shard >= Limits.MAX_KEY_GROUP_COUNT || epoch > MAX_EPOCH) {
+            throw new IllegalArgumentException("shard=%d must be below %d, and epoch=%d at most %d"
+                    .formatted(shard, Limits.MAX_KEY_GROUP_COUNT, epoch, MAX_EPOCH));
+        }
         long version = (epoch << EPOCH_SHIFT)
                 | ((long) shard << SHARD_SHIFT)
                 | ((long) Math.min(length, LONG_LENGTH) << LENGTH_SHIFT);

@@ -2,6 +2,7 @@ package io.keylane.engine.cache;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StateCacheTest {
@@ -32,6 +34,16 @@ class StateCacheTest {
         assertThat(copyEntries(cache, first)).containsExactly("a=last");
         assertThat(copyEntries(cache, second)).containsExactly("a=next");
         assertThat(findValue(cache, "a")).isEqualTo("next");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"32768,1", "0,68719476736"})
+    void refusesShardOrEpochThatItsEntryCannotHold(int shard, long epoch) {
+        var cache = new StateCache(1 << 20, 0);
+        byte[] entry = {1, 'a', 0};
+
+        assertThatThrownBy(() -> cache.writeEntry(new DirtyEntries(epoch), shard, 0, entry, 0, entry.length))
+                .hasMessageContainingAll("shard=" + shard, "epoch=" + epoch);
     }
 
     @Test
