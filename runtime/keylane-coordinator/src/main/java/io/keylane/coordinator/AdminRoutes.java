@@ -24,6 +24,7 @@ import java.util.function.Function;
 final class AdminRoutes {
     private static final int DEFAULT_CHECKPOINT_LIMIT = 100;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration STATUS_BACKUP_TIMEOUT = Duration.ofMillis(500);
 
     private final NodeContext context;
     private final Coordinator coordinator;
@@ -50,10 +51,12 @@ final class AdminRoutes {
                 return callLeader(Leader::describeCluster);
             });
         }
-        context.addAdminRoute(
-                "GET",
-                "/status",
-                query -> callLeader(leader -> leader.getStatus(query.get("job"), "true".equals(query.get("keys")))));
+        context.addAdminRoute("GET", "/status", query -> {
+            // Without a backup, the status shows an earlier checkpoint than the previous leader may have shown.
+            awaitResult(callLeader(Leader::awaitBackups)
+                    .completeOnTimeout(false, STATUS_BACKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+            return callLeader(leader -> leader.getStatus(query.get("job"), "true".equals(query.get("keys"))));
+        });
         DashboardAssets.addRoutes(
                 "Content of monitor.token", (path, handler) -> context.addAdminRoute("GET", path, handler));
         for (boolean showsKeys : new boolean[] {true, false}) {

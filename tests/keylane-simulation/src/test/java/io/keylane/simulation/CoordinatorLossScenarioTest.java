@@ -1,9 +1,9 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.coordinator.Coordinator;
+import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
@@ -14,7 +14,6 @@ import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
-import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -116,13 +115,32 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
-    @KnownIssue("A leader that no holder of the backup answers for 3 s confirms commits without it.")
-    @Test
-    void failsToContinueAfterLossOfBothCopiesOfCommitDuringLongOutageOfBackups() {
-        loseCommitsWithoutBackup(Duration.ofSeconds(3));
+    @ParameterizedTest(name = "outageSeconds={0}")
+    @ValueSource(ints = {3, 30})
+    void continuesAfterLossOfBothCopiesOfCommitDuringLongOutageOfBackups(int outageSeconds) {
+        loseCommitsWithoutBackup(Duration.ofSeconds(outageSeconds));
 
-        assertThat(cluster.getJobRecord().lifecycle().failure().message()).contains("lost committed log entries");
-        assertThatExceptionOfType(AssertionError.class).isThrownBy(this::assertJobContinues);
+        assertJobContinues();
+    }
+
+    @ParameterizedTest(name = "losesOnlyAcks={0}")
+    @ValueSource(booleans = {true, false})
+    void announcesNothingDuringLongOutageOfBackupsAndThenContinues(boolean losesOnlyAcks) {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        Interceptor lostBackups = (sender, receiver, message) ->
+                (losesOnlyAcks ? message instanceof BackupAck : message instanceof BackupMessage) ? null : message;
+        cluster.simulation.getNetwork().addInterceptor(lostBackups);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        long confirmedEpoch =
+                cluster.getLeader().getStatus(null).lastCheckpoint().epoch();
+        appendRecords();
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.getOutputs()).hasSize(20);
+        assertThat(cluster.getLeader().getStatus(null).lastCheckpoint().epoch()).isEqualTo(confirmedEpoch);
+        cluster.simulation.getNetwork().removeInterceptor(lostBackups);
+        assertJobContinues();
     }
 
     @Test
@@ -135,7 +153,7 @@ final class CoordinatorLossScenarioTest {
 
     @ParameterizedTest(name = "isHolderAnswering={0}")
     @ValueSource(booleans = {true, false})
-    void delaysAdminResponsesOfNewLeaderUntilAckOrTimeout(boolean isHolderAnswering) {
+    void delaysAdminResponsesOfNewLeaderUntilAck(boolean isHolderAnswering) {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         cluster.simulation
@@ -150,8 +168,8 @@ final class CoordinatorLossScenarioTest {
         var confirmation = cluster.getLeader().awaitBackups();
 
         assertThat(confirmation.isDone()).isEqualTo(isHolderAnswering);
-        cluster.simulation.runFor(Duration.ofSeconds(3));
-        assertThat(confirmation).isCompleted();
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(confirmation.isDone()).isEqualTo(isHolderAnswering);
     }
 
     @Test
@@ -190,9 +208,8 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
-    @KnownIssue("A second stop only adds the workers that must not resume the job, and has no backup position.")
     @Test
-    void failsToRestoreSecondStopThatLogHasLost() {
+    void restoresSecondStopThatLogHasLost() {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         cluster.runUntil(cluster.getLeader().stopJob(null)::isDone);
@@ -213,15 +230,15 @@ final class CoordinatorLossScenarioTest {
         cluster.loseCoordinatorEntries(1);
         cluster.restartStorageAfterPowerLoss();
         cluster.startCoordinators();
-        assertJobContinues();
+        appendRecords();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(cluster.getJobRecord().lifecycle()).isInstanceOf(Lifecycle.Stopped.class));
+        assertThat(cluster.getJobRecord().lifecycle()).isInstanceOf(Lifecycle.Stopped.class);
+        assertThat(cluster.getOutputs()).hasSize(20);
     }
 
-    @KnownIssue("Clients find the leader through its status, so that route does not wait for a backup.")
     @Test
-    void failsToReportOnlyCheckpointWithBackupInStatusOfNewLeader() {
+    void reportsOnlyCheckpointWithBackupInStatusOfNewLeader() {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         cluster.simulation
@@ -237,8 +254,7 @@ final class CoordinatorLossScenarioTest {
         assertThat(cluster.getLeader().awaitBackups()).isNotDone();
         long reportedEpoch =
                 cluster.getLeader().getStatus(null).lastCheckpoint().epoch();
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(reportedEpoch).isLessThanOrEqualTo(confirmedEpoch));
+        assertThat(reportedEpoch).isEqualTo(confirmedEpoch);
     }
 
     /** Drops all backups for {@code idleTime} and the 2 s of further input. */
@@ -307,22 +323,26 @@ final class CoordinatorLossScenarioTest {
         assertJobContinues();
     }
 
-    @KnownIssue("A backup has only the last checkpoint.")
-    @Test
-    void failsToListEarlierCheckpointsAfterLossOfLog() {
+    /** A backup is replaced every 256 commits, or 26 s. */
+    @ParameterizedTest(name = "idleSeconds={0} lostEntryCount={1}")
+    @CsvSource({"0,1000", "0,10", "60,1000", "60,400"})
+    void listsEarlierCheckpointsAfterLossOfLog(int idleSeconds, int lostEntryCount) {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
+        cluster.simulation.runFor(Duration.ofSeconds(idleSeconds));
         appendRecords();
-        String jobName = cluster.getName();
-        var expectedCheckpoints = cluster.getClusterState().getHistory(jobName).listCheckpoints(null, 10);
+        var expectedCheckpoints = cluster.getLeader()
+                .listCheckpoints(null, null, Integer.MAX_VALUE)
+                .checkpoints();
 
-        cluster.loseCoordinatorEntries(1000);
+        cluster.loseCoordinatorEntries(lostEntryCount);
         cluster.startCoordinators();
         assertJobContinues();
 
-        var checkpoints = cluster.getClusterState().getHistory(jobName).listCheckpoints(null, Integer.MAX_VALUE);
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(checkpoints).containsAll(expectedCheckpoints));
+        assertThat(cluster.getLeader()
+                        .listCheckpoints(null, null, Integer.MAX_VALUE)
+                        .checkpoints())
+                .startsWith(expectedCheckpoints.toArray(CheckpointSummary[]::new));
     }
 
     /** Requires 40 earlier input records. */

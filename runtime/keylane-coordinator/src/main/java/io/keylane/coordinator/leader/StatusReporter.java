@@ -102,7 +102,8 @@ final class StatusReporter {
         Failure failure = masksFailure && storedFailure != null ? storedFailure.maskMessage() : storedFailure;
         Condition condition = findCondition(controller, job, shards, failure);
         int failureCount = controller.scheduler.getRecentFailureCount(job);
-        StoredCheckpoint lastCheckpoint = context.state.getHistory(job.name()).findLastCompleted();
+        StoredCheckpoint lastCheckpoint =
+                context.state.getHistory(job.name()).findCompleted(context.barrier.isAwaitingAck(job.jobId()) ? 1 : 0);
         return new StatusResponse(
                 job.name(),
                 condition.state(),

@@ -377,8 +377,12 @@ public sealed interface Change {
         }
     }
 
-    /** Replaces a job whose commands the log has lost with a backup from a storage node. */
-    record RestoreJob(JobRecord job) implements Change {
+    /**
+     * Replaces a job whose commands the log has lost with a backup from a storage node.
+     *
+     * @param history null if release 0.4.0 or an earlier one wrote the command
+     */
+    record RestoreJob(JobRecord job, @Nullable StoredHistory history) implements Change {
         @Override
         public <R> R accept(Visitor<R> visitor) {
             return visitor.visitRestoreJob(this);

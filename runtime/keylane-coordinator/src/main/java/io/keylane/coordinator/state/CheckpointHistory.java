@@ -35,9 +35,15 @@ public final class CheckpointHistory {
     }
 
     public @Nullable StoredCheckpoint findLastCompleted() {
+        return findCompleted(0);
+    }
+
+    /** Returns the completed checkpoint that {@code laterCount} completed ones follow. */
+    public @Nullable StoredCheckpoint findCompleted(int laterCount) {
+        int remainingCount = laterCount;
         for (Iterator<StoredCheckpoint> iterator = summaries.descendingIterator(); iterator.hasNext(); ) {
             StoredCheckpoint summary = iterator.next();
-            if (summary.outcome() == Outcome.COMPLETED) {
+            if (summary.outcome() == Outcome.COMPLETED && remainingCount-- == 0) {
                 return summary;
             }
         }
@@ -57,6 +63,17 @@ public final class CheckpointHistory {
                     completion.checkpoint().equals(previous.getCompleted()),
                     updated.attempt().getContinuedAttempt()));
         }
+    }
+
+    /** Replaces the outcomes from the first one of {@code backup} on. */
+    void restoreOutcomes(@Nullable StoredHistory backup) {
+        List<StoredCheckpoint> restored = backup == null ? List.of() : backup.unpackSummaries();
+        while (!restored.isEmpty()
+                && !summaries.isEmpty()
+                && !restored.get(0).getPosition().isAfter(summaries.getLast().getPosition())) {
+            offsetCount -= summaries.removeLast().sourceOffsets().size();
+        }
+        restored.forEach(this::addSummary);
     }
 
     void addSummary(StoredCheckpoint summary) {

@@ -33,25 +33,12 @@ public final class ClusterState {
             List<List<PackedOffsets.OffsetRun>> historyOffsets) {
 
         static JobSnapshot packJob(JobRecord job, CheckpointHistory history) {
-            List<StoredCheckpoint> summaries = history.listCheckpoints(null, Integer.MAX_VALUE);
-            return new JobSnapshot(
-                    job,
-                    summaries.stream()
-                            .map(summary -> summary.withSourceOffsets(List.of()))
-                            .toList(),
-                    history.incidents,
-                    summaries.stream()
-                            .map(summary -> PackedOffsets.packOffsets(summary.sourceOffsets()))
-                            .toList());
+            StoredHistory stored = StoredHistory.packHistory(history);
+            return new JobSnapshot(job, stored.summaries(), history.incidents, stored.offsets());
         }
 
         List<StoredCheckpoint> unpackHistory() {
-            return historyOffsets.isEmpty()
-                    ? history
-                    : IntStream.range(0, history.size())
-                            .mapToObj(index ->
-                                    history.get(index).withSourceOffsets(new PackedOffsets(historyOffsets.get(index))))
-                            .toList();
+            return new StoredHistory(history, historyOffsets).unpackSummaries();
         }
     }
 
@@ -397,10 +384,12 @@ public final class ClusterState {
         public Boolean visitRestoreJob(Change.RestoreJob restoration) {
             if (expectedRevision != (job == null ? 0 : job.revision())) {
                 return false;
-            } else if (job == null || job.jobId() != restoration.job().jobId()) {
-                return restoreLostJob(restoration.job(), job);
+            } else if (job != null && job.jobId() == restoration.job().jobId()) {
+                jobs.put(jobName, job.restoreBackup(restoration.job()));
+            } else if (!restoreLostJob(restoration.job(), job)) {
+                return false;
             }
-            jobs.put(jobName, job.restoreBackup(restoration.job()));
+            getHistory(jobName).restoreOutcomes(restoration.history());
             return true;
         }
 

@@ -14,14 +14,23 @@ public final class JobRestoration {
     private JobRestoration() {}
 
     /** The first of {@code commands} holds the whole job, and the others are those that took effect after it. */
-    public static JobRecord replayCommands(List<Command> commands) {
-        JobRecord job = ((Change.RestoreJob) commands.get(0).change()).job();
+    public static Change.RestoreJob replayCommands(List<Command> commands) {
+        var first = (Change.RestoreJob) commands.get(0).change();
+        JobRecord job = first.job();
+        CheckpointHistory history = new CheckpointHistory();
+        history.restoreOutcomes(first.history());
         for (Command command : commands.subList(1, commands.size())) {
-            job = command.change() instanceof Change.RestoreJob restoration
-                    ? job.restoreBackup(restoration.job())
-                    : job.applyUpdate((Change.JobUpdate) command.change());
+            JobRecord previous = job;
+            if (command.change() instanceof Change.RestoreJob restoration) {
+                job = previous.restoreBackup(restoration.job());
+                history.restoreOutcomes(restoration.history());
+            } else {
+                var update = (Change.JobUpdate) command.change();
+                job = previous.applyUpdate(update);
+                history.recordUpdate(update, previous, job);
+            }
         }
-        return job;
+        return new Change.RestoreJob(job, StoredHistory.packHistory(history));
     }
 
     /**

@@ -27,6 +27,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     private long decidedEpoch;
     private Lifecycle lifecycle;
     private int replayFailureCount;
+    private int stopCount;
     private List<SkippedRecord> skippedRecords;
     private List<StateSchema> importSchemas;
 
@@ -42,6 +43,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         decidedEpoch = job.decidedEpoch();
         lifecycle = job.lifecycle();
         replayFailureCount = job.isReplaying() ? job.storedLifecycle().replayFailureCount() : 0;
+        stopCount = job.storedLifecycle().stopCount();
         skippedRecords = job.skippedRecords();
         importSchemas = job.importSchemas();
     }
@@ -59,7 +61,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 attempt,
                 recoveryPoint,
                 decidedEpoch,
-                StoredLifecycle.encodeLifecycle(lifecycle, replayFailureCount),
+                StoredLifecycle.encodeLifecycle(lifecycle, replayFailureCount, stopCount),
                 List.copyOf(pins),
                 skippedRecords,
                 job.isImported(),
@@ -127,6 +129,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         lifecycle = halt.lifecycle();
         decidedEpoch += halt.declined().size();
         if (lifecycle instanceof Lifecycle.Stopped) {
+            stopCount++;
             recoveryPoint = recoveryPoint.withAllOutputPublished(halt.streams());
         } else if (job.isReplaying()
                 && lifecycle instanceof Lifecycle.BackingOff backoff

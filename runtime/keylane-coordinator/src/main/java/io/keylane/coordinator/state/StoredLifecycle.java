@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The stored form of a {@link Lifecycle}. Earlier releases also filled the fields that a phase does not use.
  *
  * @param replayFailureCount how often a record has failed the pending replay of the exchange log
+ * @param stopCount how many commands have stopped the job, or renewed its stop
  */
 public record StoredLifecycle(
         Phase phase,
@@ -15,7 +16,8 @@ public record StoredLifecycle(
         int failureCount,
         long[] knownIncarnations,
         boolean ignoresFormerWorkers,
-        int replayFailureCount) {
+        int replayFailureCount,
+        int stopCount) {
     /** The ordinals are stored. */
     public enum Phase {
         ACTIVE,
@@ -26,10 +28,10 @@ public record StoredLifecycle(
     }
 
     static StoredLifecycle encodeLifecycle(Lifecycle lifecycle) {
-        return encodeLifecycle(lifecycle, 0);
+        return encodeLifecycle(lifecycle, 0, 0);
     }
 
-    static StoredLifecycle encodeLifecycle(Lifecycle lifecycle, int replayFailureCount) {
+    static StoredLifecycle encodeLifecycle(Lifecycle lifecycle, int replayFailureCount, int stopCount) {
         Phase phase = lifecycle.accept(new Lifecycle.Visitor<Phase>() {
             @Override
             public Phase visitActive(Lifecycle.Active state) {
@@ -63,7 +65,8 @@ public record StoredLifecycle(
                 lifecycle.failureCount(),
                 workers.incarnations(),
                 workers.includesAllAssigned(),
-                replayFailureCount);
+                replayFailureCount,
+                stopCount);
     }
 
     Lifecycle decodeLifecycle() {

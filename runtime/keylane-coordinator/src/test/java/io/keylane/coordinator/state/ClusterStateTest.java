@@ -219,7 +219,7 @@ final class ClusterStateTest {
         haltJob(new Lifecycle.LogLost(FAILURE, 1));
         assertThat(List.of(createStart(2), new Change.AddPin(), new Change.ReplaceImport(CREATION)))
                 .noneMatch(this::applyChange);
-        assertThat(applyChange(new Change.RestoreJob(backup))).isTrue();
+        assertThat(applyChange(new Change.RestoreJob(backup, null))).isTrue();
         assertThat(getJob().lifecycle().isActive()).isTrue();
         haltJob(new Lifecycle.LogLost(FAILURE, 1));
         assertThat(applyChange(new Change.DeleteJob())).isTrue();

@@ -19,6 +19,7 @@ public sealed interface BackupMessage extends Message {
      *
      * @param isHalted whether the job has stopped or failed, which only a new attempt ends; it orders otherwise equal positions
      * @param epochOffset orders the checkpoints that have the same {@code completed}
+     * @param stopCount orders the positions of a halted job
      */
     record BackupPosition(
             int jobId,
@@ -27,9 +28,10 @@ public sealed interface BackupMessage extends Message {
             CheckpointId completed,
             int placementVersion,
             boolean isHalted,
-            long epochOffset) {
+            long epochOffset,
+            int stopCount) {
         public BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
-            this(jobId, revision, attempt, completed, placementVersion, false, 0);
+            this(jobId, revision, attempt, completed, placementVersion, false, 0, 0);
         }
 
         /** Ignores {@code revision}, which a log with lost entries uses again. */
@@ -38,7 +40,11 @@ public sealed interface BackupMessage extends Message {
         }
 
         public boolean includes(BackupPosition other) {
-            return includesProgress(other) && (isHalted || !other.isHalted || !other.includesProgress(this));
+            return includesProgress(other) && (includesHalt(other) || !other.includesProgress(this));
+        }
+
+        private boolean includesHalt(BackupPosition other) {
+            return !other.isHalted || (isHalted && stopCount >= other.stopCount);
         }
 
         private boolean includesProgress(BackupPosition other) {

@@ -8,6 +8,7 @@ import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.JobRestoration;
 import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.coordinator.state.StoredHistory;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.BackupMessage.Backup;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,8 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends each commit of one job to the replicas of its shard 0, and restores the job from them if the log has lost commits.
  *
- * <p>The leader applies a new checkpoint, attempt, placement or stop only once one of them has synced it. So nobody learns of a
- * commit that has fewer than three durable copies, unless none of them answers.
+ * <p>The leader announces a new checkpoint, attempt, placement or stop only once a storage node has synced it. So nobody learns
+ * of a commit that has fewer than three durable copies. If the replicas do not answer, any other storage node may sync it.
  */
 public final class JobBackups {
     private static final Logger LOG = LoggerFactory.getLogger(JobBackups.class);
@@ -39,11 +41,22 @@ public final class JobBackups {
     /** The commands after which a backup is replaced by the job's whole state. */
     private static final int MAX_ENTRY_COUNT = 256;
 
+    /** Limits the whole backups for a node that is behind, whose reports may predate those on their way. */
+    private static final long MAX_BYTES_PER_SECOND = 4 << 20;
+
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A later command may be the one that ends the wait, so a commit is then applied behind the {@link BackupBarrier}. */
+    private static final Duration MAX_APPLY_DELAY = Duration.ofSeconds(3);
+
     /** How long a restoration waits for a holder that has not reported, and may have a newer backup. */
     static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(30);
 
-    /** {@code job} is the result of a committed command that the leader has yet to apply. */
-    private record PendingCommit(JobRecord job, long sendNanos) {}
+    /** {@code job} is the result of a committed {@code command} that the leader has yet to apply. */
+    private record PendingCommit(JobRecord job, byte[] command, long sendNanos) {}
+
+    /** The next backup waits {@code minDelayNanos} if a commit needs it, and otherwise {@code backoffNanos}, which doubles while the node stays behind. */
+    private record SentBackup(long sendNanos, long minDelayNanos, long backoffNanos) {}
 
     private final LeaderContext context;
     private final StorageRegistry storage;
@@ -51,18 +64,18 @@ public final class JobBackups {
     /** The job's revision when each node last reported. A node that is still below it has missed an entry. */
     private final Map<String, Long> expectedRevisions = new HashMap<>();
 
+    /** By node name, the last whole backup in answer to a report. */
+    private final Map<String, SentBackup> sentBackups = new HashMap<>();
+
     private final Set<BackupPosition> receivedPositions = new HashSet<>();
 
     /** For each reported backup that is ahead of the log and has not arrived, when its holder counts as silent. */
     private final Map<BackupPosition, Long> requestDeadlinesNanos = new HashMap<>();
 
-    private @Nullable JobRecord restoredJob;
+    private Change.@Nullable RestoreJob restoration;
     private long restoredJobNanos;
     private @Nullable PendingCommit pendingCommit;
     private boolean isPendingCommitSynced;
-
-    /** Whether a commit has timed out since the last acknowledgment. Further waiting would then protect nothing. */
-    private boolean hasSyncTimedOut;
 
     public JobBackups(LeaderContext context, StorageRegistry storage) {
         this.storage = storage;
@@ -77,26 +90,24 @@ public final class JobBackups {
             if (isFailure || !getPosition(changed).isAfter(getPosition(job))) {
                 return true;
             }
-            pendingCommit = new PendingCommit(changed, context.clock.getNanos());
+            pendingCommit = new PendingCommit(changed, command, context.clock.getNanos());
             isPendingCommitSynced = false;
             sendCommit(changed, command);
         }
-        if (isPendingCommitSynced || hasSyncTimedOut) {
+        if (isPendingCommitSynced) {
             return true;
-        } else if (!context.clock.hasElapsed(pendingCommit.sendNanos, BackupBarrier.SYNC_TIMEOUT)) {
+        } else if (!context.clock.hasElapsed(pendingCommit.sendNanos, MAX_APPLY_DELAY)) {
             return false;
         }
         LOG.warn(
-                "No storage node of {} has synced the backup of job='{}' within {} s; continuing without it",
-                listHolders(pendingCommit.job),
+                "No storage node has synced the backup of job='{}' within {} s; nothing is announced until one has",
                 job.name(),
-                BackupBarrier.SYNC_TIMEOUT.toSeconds());
-        hasSyncTimedOut = true;
+                MAX_APPLY_DELAY.toSeconds());
+        context.barrier.requireBackup(getPosition(pendingCommit.job), pendingCommit.sendNanos);
         return true;
     }
 
     public void handleAck(BackupPosition position) {
-        hasSyncTimedOut = false;
         isPendingCommitSynced |= pendingCommit != null && position.includes(getPosition(pendingCommit.job));
     }
 
@@ -106,15 +117,16 @@ public final class JobBackups {
             sendCommit(job, command);
         }
         pendingCommit = null;
+        if (job.revision() % MAX_ENTRY_COUNT == 0 && !(job.lifecycle() instanceof Lifecycle.LogLost)) {
+            broadcastBackup(job);
+        }
     }
 
     private void sendCommit(JobRecord job, byte[] command) {
         if (job.lifecycle() instanceof Lifecycle.LogLost) {
             return;
         }
-        BackupMessage message = job.revision() % MAX_ENTRY_COUNT == 0
-                ? createBackup(job)
-                : new BackupEntry(context.term, getPosition(job), command);
+        BackupMessage message = new BackupEntry(context.term, getPosition(job), command);
         listHolders(job).forEach(nodeName -> context.sendMessage(nodeName, message));
     }
 
@@ -129,25 +141,55 @@ public final class JobBackups {
                         context.clock.getNanos() + context.timeouts.silence().toNanos());
                 context.sendMessage(nodeName, new BackupRequest(job.jobId()));
             }
-        } else if (listHolders(job).contains(nodeName)
-                && report.diskFailure().isEmpty()
-                && !(job.lifecycle() instanceof Lifecycle.LogLost)) {
-            Long expectedRevision = expectedRevisions.put(nodeName, job.revision());
-            if (position == null || expectedRevision == null || position.revision() < expectedRevision) {
-                context.sendMessage(nodeName, createBackup(job));
+        } else if (report.diskFailure().isEmpty() && !(job.lifecycle() instanceof Lifecycle.LogLost)) {
+            boolean isBehind = listHolders(job).contains(nodeName) && recordReport(nodeName, position, job);
+            if (isBehind || isAckOverdue(job)) {
+                sendBackupIfDue(nodeName, appliedJob);
+            } else {
+                sentBackups.computeIfPresent(
+                        nodeName,
+                        (name, sent) -> new SentBackup(sent.sendNanos, sent.minDelayNanos, sent.minDelayNanos));
             }
         }
+    }
+
+    private void sendBackupIfDue(String nodeName, JobRecord appliedJob) {
+        SentBackup previous = sentBackups.get(nodeName);
+        long nowNanos = context.clock.getNanos();
+        if (previous != null
+                && nowNanos - previous.sendNanos
+                        < (isAckOverdue(appliedJob) ? previous.minDelayNanos : previous.backoffNanos)) {
+            return;
+        }
+        Backup backup = createBackup(appliedJob);
+        long minDelayNanos = TimeUnit.SECONDS.toNanos(backup.entries().get(0).length) / MAX_BYTES_PER_SECOND;
+        long backoffNanos = previous == null ? 0 : Math.min(2 * previous.backoffNanos, MAX_BACKOFF_NANOS);
+        sentBackups.put(nodeName, new SentBackup(nowNanos, minDelayNanos, Math.max(minDelayNanos, backoffNanos)));
+        context.sendMessage(nodeName, backup);
+    }
+
+    /** Returns whether the holder lacks a backup, or has missed an entry. */
+    private boolean recordReport(String nodeName, @Nullable BackupPosition position, JobRecord job) {
+        Long expectedRevision = expectedRevisions.put(nodeName, job.revision());
+        return position == null || expectedRevision == null || position.revision() < expectedRevision;
+    }
+
+    private boolean isAckOverdue(JobRecord job) {
+        return context.barrier.isAckOverdue(job.jobId())
+                || (pendingCommit != null
+                        && !isPendingCommitSynced
+                        && context.clock.hasElapsed(pendingCommit.sendNanos, BackupBarrier.ACK_TIMEOUT));
     }
 
     public void handleBackup(String nodeName, Backup backup, JobRecord job) {
         receivedPositions.add(backup.position());
         requestDeadlinesNanos.keySet().removeIf(backup.position()::includes);
-        JobRecord candidate = replayBackup(backup);
-        if (!backup.position().isAfter(getPosition(restoredJob == null ? job : restoredJob))) {
+        Change.RestoreJob candidate = replayBackup(backup);
+        if (!backup.position().isAfter(getPosition(restoration == null ? job : restoration.job()))) {
             return;
         }
-        if (JobRestoration.isSuccessor(candidate, job)) {
-            restoredJob = candidate;
+        if (JobRestoration.isSuccessor(candidate.job(), job)) {
+            restoration = candidate;
             restoredJobNanos = context.clock.getNanos();
         } else {
             LOG.error(
@@ -162,8 +204,8 @@ public final class JobBackups {
     public boolean isAwaitingBackup(JobRecord job) {
         requestDeadlinesNanos.values().removeIf(deadlineNanos -> context.clock.getNanos() >= deadlineNanos);
         return !requestDeadlinesNanos.isEmpty()
-                || (planRestoration(job) instanceof Change.RestoreJob restoration
-                        && isAwaitingHolder(context, storage, restoration.job(), restoredJobNanos));
+                || (planRestoration(job) instanceof Change.RestoreJob planned
+                        && isAwaitingHolder(context, storage, planned.job(), restoredJobNanos));
     }
 
     /** Returns whether a holder of {@code backup}, which arrived at {@code arrivalNanos}, may yet report a newer one. */
@@ -180,14 +222,15 @@ public final class JobBackups {
                 .orElse(null);
     }
 
-    static JobRecord replayBackup(Backup backup) {
+    static Change.RestoreJob replayBackup(Backup backup) {
         return JobRestoration.replayCommands(
                 backup.entries().stream().map(Command::fromBytes).toList());
     }
 
-    /** Replaces the backups after a change that {@link JobRestoration#replayCommands} cannot apply. */
+    /** Replaces the backups, as a change requires that {@link JobRestoration#replayCommands} cannot apply. */
     public void broadcastBackup(JobRecord job) {
-        listHolders(job).forEach(nodeName -> context.sendMessage(nodeName, createBackup(job)));
+        Backup backup = createBackup(job);
+        listHolders(job).forEach(nodeName -> context.sendMessage(nodeName, backup));
     }
 
     public boolean isRestoring(JobRecord job) {
@@ -196,16 +239,23 @@ public final class JobBackups {
 
     /** A backup may be ahead only because a later leader exists. The command's expected revision is then stale. */
     public @Nullable Change planRestoration(JobRecord job) {
-        return restoredJob != null
-                        && getPosition(restoredJob).isAfter(getPosition(job))
-                        && JobRestoration.isSuccessor(restoredJob, job)
-                ? new Change.RestoreJob(restoredJob)
+        return restoration != null
+                        && getPosition(restoration.job()).isAfter(getPosition(job))
+                        && JobRestoration.isSuccessor(restoration.job(), job)
+                ? restoration
                 : null;
     }
 
-    private Backup createBackup(JobRecord job) {
-        Command command = new Command(job.name(), job.revision(), new Change.RestoreJob(job));
-        return new Backup(context.term, getPosition(job), List.of(command.toBytes()));
+    /** Includes the pending commit. */
+    private Backup createBackup(JobRecord appliedJob) {
+        StoredHistory history = StoredHistory.packHistory(context.state.getHistory(appliedJob.name()));
+        Command command =
+                new Command(appliedJob.name(), appliedJob.revision(), new Change.RestoreJob(appliedJob, history));
+        Backup backup = new Backup(context.term, getPosition(appliedJob), List.of(command.toBytes()));
+        return pendingCommit == null
+                ? backup
+                : backup.withEntry(
+                        new BackupEntry(context.term, getPosition(pendingCommit.job), pendingCommit.command));
     }
 
     public static BackupPosition getPosition(JobRecord job) {
@@ -216,7 +266,8 @@ public final class JobBackups {
                 job.getCompleted(),
                 job.placement().version(),
                 job.lifecycle().needsNewWorker() || job.lifecycle() instanceof Lifecycle.LogLost,
-                job.recoveryPoint().epochOffset());
+                job.recoveryPoint().epochOffset(),
+                job.storedLifecycle().stopCount());
     }
 
     private static List<String> listHolders(JobRecord job) {

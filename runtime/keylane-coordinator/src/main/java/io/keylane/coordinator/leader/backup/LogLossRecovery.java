@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogLossRecovery {
     /** The newest backup of a lost job, and when its first one arrived. */
-    private record Candidate(JobRecord job, BackupPosition position, long arrivalNanos) {}
+    private record Candidate(Change.RestoreJob restoration, BackupPosition position, long arrivalNanos) {}
 
     public final ClusterBackups clusterBackups;
 
@@ -176,7 +176,7 @@ public final class LogLossRecovery {
             return null;
         }
         Candidate candidate = candidates.lastEntry().getValue();
-        JobRecord backup = candidate.job;
+        JobRecord backup = candidate.restoration.job();
         JobRecord job = context.state.findJob(backup.name());
         if (job != null && JobRestoration.isReplacedBy(backup, job)) {
             ClusterRecord record = context.state.createClusterRecord();
@@ -187,7 +187,7 @@ public final class LogLossRecovery {
         }
         return JobBackups.isAwaitingHolder(context, storage, backup, candidate.arrivalNanos)
                 ? null
-                : new Command(backup.name(), job == null ? 0 : job.revision(), new Change.RestoreJob(backup));
+                : new Command(backup.name(), job == null ? 0 : job.revision(), candidate.restoration);
     }
 
     private boolean isAwaitingJobBackup() {

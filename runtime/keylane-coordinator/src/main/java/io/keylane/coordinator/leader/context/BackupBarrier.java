@@ -11,26 +11,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Delays a leader's messages and admin responses while it has applied state that no storage node is known to have synced: the
- * state at its election, and each change of the cluster's record. Messages keep their order, so their receivers see only a
- * slow network. Each wait ends after {@link #SYNC_TIMEOUT}.
+ * state at its election, each change of the cluster's record, and a commit whose backup is late. Messages keep their order,
+ * so their receivers see only a slow or lossy network.
  */
 public final class BackupBarrier {
-    /**
-     * A commit that waits for its backup also delays the later ones of all jobs, and the holders may never return. A leader
-     * that alone is cut off from them loses its leadership sooner.
-     */
-    public static final Duration SYNC_TIMEOUT = Duration.ofSeconds(3);
+    /** A backup that no node has acknowledged for this long is sent again, and to all storage nodes. */
+    public static final Duration ACK_TIMEOUT = Duration.ofSeconds(1);
 
-    private static final Logger LOG = LoggerFactory.getLogger(BackupBarrier.class);
+    /** Bounds the memory of a long wait. Each message is repeated while it is needed. */
+    private static final Duration MAX_MESSAGE_DELAY = Duration.ofSeconds(10);
 
     private record PendingBackup(BackupPosition position, long startNanos) {}
 
-    private record DelayedMessage(String nodeName, Message message) {}
+    private record DelayedMessage(String nodeName, Message message, long startNanos) {}
 
     private final Transport transport;
     private final ObservedClock clock;
@@ -44,7 +40,17 @@ public final class BackupBarrier {
     }
 
     public void requireBackup(BackupPosition position) {
-        pendingBackups.add(new PendingBackup(position, clock.getNanos()));
+        requireBackup(position, clock.getNanos());
+    }
+
+    public void requireBackup(BackupPosition position, long startNanos) {
+        pendingBackups.add(new PendingBackup(position, startNanos));
+    }
+
+    public boolean isAckOverdue(int jobId) {
+        return pendingBackups.stream()
+                .anyMatch(pending ->
+                        pending.position.jobId() == jobId && clock.hasElapsed(pending.startNanos, ACK_TIMEOUT));
     }
 
     public boolean isAwaitingAck(int jobId) {
@@ -58,7 +64,7 @@ public final class BackupBarrier {
         if (pendingBackups.isEmpty() || confirmsNoCommit) {
             transport.sendMessage(nodeName, message);
         } else {
-            delayedMessages.add(new DelayedMessage(nodeName, message));
+            delayedMessages.add(new DelayedMessage(nodeName, message, clock.getNanos()));
         }
     }
 
@@ -75,15 +81,11 @@ public final class BackupBarrier {
         releaseIfSynced();
     }
 
-    /** Ends the waits that have timed out, and those for a job id that does not satisfy {@code hasBackup} any more. */
+    /** Ends the waits for a job id that does not satisfy {@code hasBackup} any more, and drops outdated messages. */
     public void expireWaits(IntPredicate hasBackup) {
         pendingBackups.removeIf(pending -> !hasBackup.test(pending.position.jobId()));
-        while (!pendingBackups.isEmpty() && clock.hasElapsed(pendingBackups.get(0).startNanos, SYNC_TIMEOUT)) {
-            LOG.warn(
-                    "No storage node has synced the backup at {} within {} s; continuing without it",
-                    pendingBackups.remove(0).position,
-                    SYNC_TIMEOUT.toSeconds());
-        }
+        delayedMessages.removeIf(delayed -> clock.hasElapsed(delayed.startNanos, MAX_MESSAGE_DELAY));
+        requests.removeIf(CompletableFuture::isDone);
         releaseIfSynced();
     }
 

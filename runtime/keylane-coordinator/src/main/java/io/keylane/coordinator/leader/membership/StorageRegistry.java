@@ -150,7 +150,16 @@ public final class StorageRegistry {
         recovery.handleReport(report);
         listJobIds(report)
                 .filter(context.state::isDeleted)
-                .forEach(jobId -> context.sendMessage(report.endpoint().name(), new JobDeletion(jobId)));
+                .forEach(jobId -> sendDeletion(report.endpoint().name(), new JobDeletion(jobId)));
+    }
+
+    /** If all disks are full, only the deletion itself frees the space for its backup. */
+    private void sendDeletion(String nodeName, JobDeletion deletion) {
+        if (listLiveReports().stream().noneMatch(report -> report.diskFailure().isEmpty())) {
+            context.environment.getTransport().sendMessage(nodeName, deletion);
+        } else {
+            context.sendMessage(nodeName, deletion);
+        }
     }
 
     private void recordZone(Node node) {
