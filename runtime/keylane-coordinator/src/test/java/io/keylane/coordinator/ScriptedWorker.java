@@ -229,7 +229,8 @@ final class ScriptedWorker implements MessageHandler {
                 "",
                 drainedEpoch < triggeredEpoch,
                 alignments,
-                true);
+                true,
+                null);
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {

@@ -10,12 +10,14 @@ import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.HistoryPosition;
 import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.simulation.check.RestartChecker;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.StateExport;
@@ -30,6 +32,8 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ElasticScenarioTest extends Scenario {
     @BeforeEach
@@ -131,6 +135,67 @@ class ElasticScenarioTest extends Scenario {
         CompletableFuture<StateExport> export = cluster.startExport();
         cluster.waitUntil(() -> export.isDone() && export.join().isFinished(), "the export is checked");
         assertThat(listOffsets()).isEqualTo(offsets);
+        cluster.startHosts();
+        cluster.waitUntilCaughtUp();
+    }
+
+    @Test
+    void exportsStateAfterInputWasReplaced() {
+        crashAtUnequalEpochs();
+        cluster.getChecker().getRestarts().expectFatalFailure("The input of source=");
+        cluster.getInput().setReplaced(true);
+        getWorker(0).start();
+        waitUntilFailed();
+        getWorker(0).kill();
+
+        replayAndExport();
+
+        cluster.getInput().setReplaced(false);
+        cluster.startHosts();
+        cluster.waitUntilCaughtUp();
+    }
+
+    /** The destination first refuses the command, and then a worker that has published a part of the deferred output. */
+    @ParameterizedTest(name = "commandTransactionCount={0} workerTransactionCount={1}")
+    @CsvSource({"0,0", "0,1", "0,2", "0,3", "0,4", "0,5", "1,0", "1,2", "2,1", "3,0", "4,0", "5,0"})
+    void exportsStateAndKeepsOutputThatDestinationRefuses(int commandTransactionCount, int workerTransactionCount) {
+        crashWithUnpublishedOutput();
+        cluster.getChecker().getRestarts().expectFatalFailure(RestartChecker.OUTPUT_REFUSAL);
+        cluster.getDestination().refuseOutputAfter(commandTransactionCount);
+
+        replayAndExport();
+
+        RecoveryPoint point = cluster.getJobRecord().recoveryPoint();
+        if (cluster.getChecker().getUnpublishedCount() > 0) {
+            assertThat(point.listPendingOutputEpochs(point.publishedEpoch())).isNotEmpty();
+        }
+        cluster.getDestination().refuseOutputAfter(workerTransactionCount);
+        cluster.startHosts();
+        runUntilNextAttempt();
+        runWithInputUntil(() -> cluster.getJobRecord().lifecycle() instanceof Lifecycle.Failed);
+        cluster.getWorkers().forEach(Host::kill);
+
+        cluster.getDestination().refuseOutputAfter(Long.MAX_VALUE);
+        cluster.startHosts();
+        runWithInputUntil(() -> cluster.getJobRecord().attempt().workers().size() > 1
+                && cluster.getJobRecord().hasAttemptCompletedCheckpoint()
+                && cluster.getJobRecord().lifecycle().isActive());
+        cluster.waitUntilCaughtUp();
+    }
+
+    @Test
+    void keepsOutputOfEachCommandThatContinuesRefusedReplay() {
+        crashWithUnpublishedOutput();
+        cluster.getChecker().getRestarts().expectFatalFailure(RestartChecker.OUTPUT_REFUSAL);
+        cluster.getDestination().refuseOutputAfter(0);
+        Host tool = cluster.startReplayTool();
+        cluster.waitUntil(() -> cluster.getJobRecord().recoveryPoint().replay() != null, "a step is committed");
+        tool.retire();
+
+        replayAndExport();
+
+        assertThat(cluster.getJobRecord().recoveryPoint().deferredOutputs()).hasSize(2);
+        cluster.getDestination().refuseOutputAfter(Long.MAX_VALUE);
         cluster.startHosts();
         cluster.waitUntilCaughtUp();
     }
@@ -251,6 +316,34 @@ class ElasticScenarioTest extends Scenario {
         stallFirstWorker();
         cluster.getWorkers().forEach(Host::kill);
         cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    }
+
+    private void crashWithUnpublishedOutput() {
+        cluster.getWorkers()
+                .forEach(worker -> worker.stallLoops(
+                        "output",
+                        cluster.getSimulation().getNanos()
+                                + Duration.ofSeconds(2).toNanos()));
+        runWithInput(Duration.ofMillis(300));
+        crashAtUnequalEpochs();
+        assertThat(cluster.getChecker().getUnpublishedCount()).isPositive();
+    }
+
+    private void waitUntilFailed() {
+        cluster.waitUntil(() -> cluster.getJobRecord().lifecycle() instanceof Lifecycle.Failed, "the job fails");
+    }
+
+    private void replayAndExport() {
+        List<Long> offsets = listOffsets();
+        Host tool = cluster.startReplayTool();
+        cluster.waitUntil(
+                () -> cluster.getJobRecord().recoveryPoint().isAligned()
+                        && cluster.getJobRecord().lifecycle().needsNewWorker(),
+                "the replay ends");
+        tool.retire();
+        CompletableFuture<StateExport> export = cluster.startExport();
+        cluster.waitUntil(() -> export.isDone() && export.join().isFinished(), "the export is checked");
+        assertThat(listOffsets()).isEqualTo(offsets);
     }
 
     private List<Long> listOffsets() {

@@ -107,7 +107,10 @@ final class AttemptScheduler {
     @Nullable
     HaltJob planFailure(JobRecord job, CheckpointTracker tracker) {
         Failure failure = tracker.findFailure();
-
+        if (failure == null && job.recoveryPoint().isAligned()) {
+            // A command first finishes its replay, so that the state can be read.
+            failure = tracker.findOutputFailure();
+        }
         if (failure == null
                 || !(job.lifecycle().isActive()
                         || (failure.isFatal() && job.lifecycle() instanceof Lifecycle.BackingOff))) {
@@ -165,17 +168,20 @@ final class AttemptScheduler {
             return null;
         }
         List<WorkerRegistration> registrations = getRegistrations(rescaling.selectWorkers(job));
-        Failure inputFailure = new PositionPlanner(job, registrations).findFailure();
+        boolean isCommand = workers.findReplayTool(job) != null;
+        Failure inputFailure = isCommand ? null : new PositionPlanner(job, registrations).findFailure();
         if (inputFailure != null) {
             return createFailureHalt(job, tracker, inputFailure);
         }
-        Attempt attempt = AttemptPlanner.planAttempt(
-                job,
-                registrations,
-                rescaling.load.getHistory(),
-                exclusions.computeSpeeds(),
-                !exclusions.listIncidents(job).isEmpty(),
-                tracker::isAlignmentFinished);
+        Attempt attempt = isCommand
+                ? AttemptPlanner.planReplay(job, registrations.get(0))
+                : AttemptPlanner.planAttempt(
+                        job,
+                        registrations,
+                        rescaling.load.getHistory(),
+                        exclusions.computeSpeeds(),
+                        !exclusions.listIncidents(job).isEmpty(),
+                        tracker::isAlignmentFinished);
         List<StateSchema> schemas = registrations.get(0).schemas();
         Failure reusedSource = CatalogPlanner.findReusedSource(job, attempt, schemas);
         if (reusedSource != null) {

@@ -10,6 +10,7 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,13 @@ final class RescalePolicy {
             return List.of(tool);
         }
         List<WorkerSession> eligible = workers.getEligible();
+        if (!job.recoveryPoint().deferredOutputs().isEmpty()) {
+            // Only one worker can order the takeovers of all streams.
+            return eligible.stream()
+                    .sorted(Comparator.comparing(session -> !session.isMemberOf(job)))
+                    .limit(1)
+                    .toList();
+        }
         return eligible.stream().anyMatch(session -> session.isMemberOf(job))
                 ? eligible.stream()
                         .filter(session -> !isWarmingUp(session, job))
@@ -77,6 +85,10 @@ final class RescalePolicy {
     /** Returns why the attempt should hand over to a new one, or null. */
     @Nullable
     String findCause(JobRecord job, CheckpointTracker tracker) {
+        if (!job.recoveryPoint().deferredOutputs().isEmpty()
+                && selectWorkers(job).stream().allMatch(session -> session.isMemberOf(job))) {
+            return null;
+        }
         List<ControlMessage.WorkerRegistration> registrations = selectWorkers(job).stream()
                 .map(session -> session.registration)
                 .filter(Objects::nonNull)

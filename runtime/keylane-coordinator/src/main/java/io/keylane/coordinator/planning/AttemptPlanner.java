@@ -94,6 +94,32 @@ public final class AttemptPlanner {
                 null);
     }
 
+    /** Returns the attempt of a command that replays the exchange log. It keeps the stored input, whatever the command has found. */
+    public static Attempt planReplay(JobRecord job, WorkerRegistration command) {
+        Attempt previous = job.attempt();
+        int[] tasks = IntStream.range(0, command.taskCount()).toArray();
+        return new Attempt(
+                previous.number() + 1,
+                command.graphFingerprint(),
+                command.hasSink(),
+                List.of(new AssignedWorker(command.endpoint(), command.incarnation(), tasks)),
+                IntStream.range(0, job.placement().getShardCount())
+                        .map(keyGroup -> keyGroup % tasks.length)
+                        .toArray(),
+                job.recoveryPoint().positions().stream()
+                        .filter(position -> !position.isRemoved()
+                                && command.listSourceNames().contains(position.source()))
+                        .map(position -> new AssignedPartition(position, 0))
+                        .toList(),
+                previous.streamCount(),
+                mergeSinkPartitionCounts(job, List.of(command)),
+                previous.formerPartitionCounts(),
+                job.listUncheckpointedSources(),
+                previous.alignments(),
+                "",
+                null);
+    }
+
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
     public static Attempt planWarmUp(JobRecord job, WorkerRegistration worker) {
         Attempt alone = planAttempt(job, List.of(worker), LoadHistory.EMPTY, Map.of(), false, source -> true);

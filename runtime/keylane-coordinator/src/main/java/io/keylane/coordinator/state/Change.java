@@ -152,6 +152,7 @@ public sealed interface Change {
      * @param summary null in the entries of the first release
      * @param workerEpochs empty if the checkpoint is aligned; otherwise {@code checkpoint} has their lowest epoch
      * @param replayPositions see {@link LogReplay}; empty unless the commit is a step of one, which reads no input and is no checkpoint
+     * @param defersTakeover whether the attempt has left earlier output to a later one; see {@link RecoveryPoint#deferredOutputs}
      */
     record CompleteCheckpoint(
             CheckpointId checkpoint,
@@ -167,7 +168,8 @@ public sealed interface Change {
             List<StreamPosition> streams,
             long visibleEpoch,
             List<WorkerEpoch> workerEpochs,
-            long[] replayPositions)
+            long[] replayPositions,
+            boolean defersTakeover)
             implements JobUpdate {
         public boolean isReplayStep() {
             return replayPositions.length > 0;
@@ -188,7 +190,8 @@ public sealed interface Change {
                     streams,
                     visibleEpoch,
                     workerEpochs,
-                    replayPositions);
+                    replayPositions,
+                    defersTakeover);
         }
 
         @Override

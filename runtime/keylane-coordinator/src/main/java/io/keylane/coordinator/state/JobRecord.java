@@ -10,6 +10,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.Assignment;
+import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.ControlMessage.Takeover;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +133,9 @@ public record JobRecord(
                         recoveryPoint.publishedEpoch(),
                         recoveryPoint.streams(),
                         List.of(),
-                        recoveryPoint.firstAttempt()),
+                        recoveryPoint.firstAttempt(),
+                        recoveryPoint.deferredOutputs(),
+                        AttemptRole.WORKERS),
                 recoveryPoint.vector(),
                 attempt.isContinuation() ? null : recoveryPoint.findPendingReplay());
     }

@@ -3,6 +3,7 @@ package io.keylane.coordinator.state;
 import io.keylane.api.function.Timer;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.DeferredOutput;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.EventTimeState;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * @param epochOffset what the history adds to an epoch: the partial checkpoints so far, minus the epochs of paddings and replays
  * @param replay null unless {@code checkpoint} is a step of this replay
  * @param firstAttempt the attempt that the checkpoint's continues, or 0
+ * @param graphFingerprint that of the checkpoint's attempt; empty if it had no workers, or ran before release 0.5.0
+ * @param deferredOutputs those that a takeover must publish before the output of the checkpoint's attempt, oldest first
  */
 public record RecoveryPoint(
         CheckpointId checkpoint,
@@ -58,7 +62,9 @@ public record RecoveryPoint(
         @Nullable EpochVector vector,
         long epochOffset,
         @Nullable LogReplay replay,
-        int firstAttempt) {
+        int firstAttempt,
+        String graphFingerprint,
+        List<DeferredOutput> deferredOutputs) {
 
     private record PartitionKey(String source, int partition) {}
 
@@ -79,7 +85,9 @@ public record RecoveryPoint(
                 null,
                 0,
                 null,
-                0);
+                0,
+                "",
+                List.of());
     }
 
     /** Returns whether this is a checkpoint whose stored state has all effects of the input up to {@code positions}. */
@@ -158,10 +166,31 @@ public record RecoveryPoint(
     }
 
     private LongStream listOutputEpochs() {
-        return streams.isEmpty()
-                ? outboxShards.stream().mapToLong(shards -> checkpoint.epoch())
-                : IntStream.range(0, streams.size())
-                        .mapToLong(index -> Math.min(streams.get(index).lastOutputEpoch(), getWorkerEpoch(index)));
+        List<DeferredOutput> outputs = listOutputs();
+        return IntStream.range(
+                        0,
+                        outputs.stream()
+                                .mapToInt(DeferredOutput::countStreams)
+                                .max()
+                                .orElseThrow())
+                .mapToLong(index -> outputs.stream()
+                        .mapToLong(output -> output.getLastOutputEpoch(index))
+                        .max()
+                        .orElseThrow());
+    }
+
+    /** Returns all that the next attempt must take over. */
+    private List<DeferredOutput> listOutputs() {
+        var own = new DeferredOutput(getAttemptParent(), vector, outboxShards, streams, firstAttempt);
+        return Stream.concat(deferredOutputs.stream(), Stream.of(own)).toList();
+    }
+
+    /**
+     * Returns whether {@code attempt} may defer output. That binds the job to its version, and a destination may refuse it only
+     * because that version has other destinations than the checkpoint's.
+     */
+    public boolean permitsDeferral(Attempt attempt) {
+        return attempt.hasSink() && (graphFingerprint.isEmpty() || graphFingerprint.equals(attempt.graphFingerprint()));
     }
 
     public EventTimeState getEventTime() {
@@ -218,7 +247,13 @@ public record RecoveryPoint(
                 completion.isReplayStep()
                         ? Objects.requireNonNull(findPendingReplay()).withPositions(completion.replayPositions())
                         : null,
-                attempt.lanes() == null ? 0 : attempt.lanes().firstAttempt());
+                attempt.lanes() == null ? 0 : attempt.lanes().firstAttempt(),
+                attempt.graphFingerprint(),
+                completion.defersTakeover() ? deferOutput(attempt) : List.of());
+    }
+
+    private List<DeferredOutput> deferOutput(Attempt attempt) {
+        return checkpoint.attempt() == attempt.number() ? deferredOutputs : listOutputs();
     }
 
     /** Returns the recovery point at an editor's commit. */
@@ -239,7 +274,9 @@ public record RecoveryPoint(
                 null,
                 epochOffset,
                 replay,
-                0);
+                0,
+                "",
+                List.of());
         return commit.maxWatermark() == null
                 ? committed
                 : committed.withLoweredWatermarks(commit.maxWatermark(), catalog);
@@ -262,7 +299,9 @@ public record RecoveryPoint(
                 null,
                 0,
                 null,
-                0);
+                0,
+                "",
+                List.of());
     }
 
     RecoveryPoint withoutSources(List<String> sources) {
@@ -304,7 +343,9 @@ public record RecoveryPoint(
                 vector,
                 epochOffset,
                 replay,
-                firstAttempt);
+                firstAttempt,
+                graphFingerprint,
+                deferredOutputs);
     }
 
     RecoveryPoint withAllOutputPublished(List<StreamPosition> finalStreams) {
@@ -324,7 +365,9 @@ public record RecoveryPoint(
                 vector,
                 epochOffset,
                 replay,
-                firstAttempt);
+                firstAttempt,
+                graphFingerprint,
+                deferredOutputs);
     }
 
     /** Returns this point with the lowest watermark for all operators except {@code keptOperators}. */
@@ -368,7 +411,9 @@ public record RecoveryPoint(
                 vector,
                 epochOffset,
                 replay,
-                firstAttempt);
+                firstAttempt,
+                graphFingerprint,
+                deferredOutputs);
     }
 
     private static long[] createLowestWatermarks(int keyGroupCount) {

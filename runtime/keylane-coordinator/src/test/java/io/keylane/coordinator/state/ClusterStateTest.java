@@ -267,6 +267,7 @@ final class ClusterStateTest {
                 List.of(),
                 0,
                 List.of(),
-                new long[0]);
+                new long[0],
+                false);
     }
 }

@@ -9,7 +9,9 @@ import io.keylane.stateclient.PageReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes one worker's output in one attempt, to one stream in each destination. Its steps are:
@@ -18,7 +20,7 @@ import java.util.stream.IntStream;
  *   <li>Open, and so fence, all streams of its share. Progress is read only afterwards, because that read may wait for
  *       the open transactions of other streams.
  *   <li>Claim the job's targets. Each worker does so, because its takeover may publish.
- *   <li>Finish each of these streams for the parent attempt.
+ *   <li>Finish each of these streams for the parent attempt, after any deferred output.
  *   <li>Commit a start marker to its own stream. A replaced worker that opens the stream later finds the marker and
  *       publishes nothing. The takeover is now complete.
  *   <li>Publish completed epochs from memory. Each destination proceeds by itself.
@@ -35,6 +37,9 @@ public final class Publisher {
         void handlePublisherProgress();
 
         void handleFailure(Failure failure);
+
+        /** {@link Publisher#findDeferralCause} has a result. */
+        default void handleDeferral() {}
     }
 
     /** One stream of the worker's share in one destination. */
@@ -51,8 +56,13 @@ public final class Publisher {
     private final List<Stream> streams = new ArrayList<>();
     private final List<DestinationPublisher> publishers = new ArrayList<>();
 
-    /** The takeovers whose progress has no conflict. They start together, so that a refusal changes no destination. */
-    private final List<Runnable> checkedTakeovers = new ArrayList<>();
+    private final List<ControlMessage.Assignment> takeoverSteps;
+
+    /** The takeovers whose progress has no conflict. They start each step together, so that a refusal changes no destination. */
+    private final List<IntConsumer> checkedTakeovers = new ArrayList<>();
+
+    private int unfinishedStepCount;
+    private @Nullable Failure deferralCause;
 
     private int unopenedStreamCount;
     private int unfinishedStreamCount;
@@ -85,6 +95,7 @@ public final class Publisher {
         this.listener = listener;
         claimPolicy = new ClaimPolicy(
                 jobName, settings.repeatedInstanceIds(), assignment.takeover().discardedInstanceIds());
+        takeoverSteps = TakeoverSequence.listSteps(assignment);
         completedEpoch = assignment.parent().epoch();
         for (int index = 0; index < destinations.size(); index++) {
             addDestination(destinations.get(index), new DestinationTag(index, destinations.size()));
@@ -108,7 +119,9 @@ public final class Publisher {
 
     /** Adds the outboxes of the next epoch in task order, before the worker acknowledges that epoch. */
     public void addEpoch(long epoch, List<byte[]> outboxes) {
-        publishers.forEach(publisher -> publisher.addEpoch(epoch, outboxes));
+        if (deferralCause == null) {
+            publishers.forEach(publisher -> publisher.addEpoch(epoch, outboxes));
+        }
         if (outboxes.stream().anyMatch(outbox -> outbox.length > 0)) {
             outputEpochs.addLast(epoch);
         }
@@ -122,6 +135,11 @@ public final class Publisher {
 
     public boolean isTakeoverComplete() {
         return isTakeoverComplete;
+    }
+
+    /** Returns the failure after which a command's attempt continues without publishing, or null. */
+    public @Nullable Failure findDeferralCause() {
+        return deferralCause;
     }
 
     /** Returns the epoch through which this attempt's output is visible, initially the parent's. Output that a rolling policy delays counts only if there is no other. */
@@ -170,14 +188,18 @@ public final class Publisher {
     }
 
     public boolean isOverBudget() {
-        return getUnpublishedBytes() > settings.maxUnpublishedBytes();
+        return deferralCause == null && getUnpublishedBytes() > settings.maxUnpublishedBytes();
     }
 
     public void close() {
+        closeStreams();
+        pageReader.close();
+    }
+
+    private void closeStreams() {
         isClosed = true;
         publishers.forEach(publisher -> publisher.setRunning(false));
         streams.forEach(stream -> stream.handle.close());
-        pageReader.close();
     }
 
     /** Returns this worker's share of the streams; the first is its own. */
@@ -230,14 +252,18 @@ public final class Publisher {
 
     private void readProgress(Stream stream) {
         StreamHandle handle = stream.handle;
-        var takeover = new StreamTakeover(
-                assignment,
+        var takeover = new TakeoverSequence(
+                takeoverSteps,
                 handle.getStreamIndex(),
                 stream.tag,
-                pageReader,
-                () -> Math.min(settings.maxTransactionBytes(), handle.getMaxPublicationBytes()),
-                (transaction, onVisible) -> handle.publishTransaction(transaction, unused -> onVisible.run()),
-                () -> handleParentOutputPublished(stream));
+                stepIndex -> new StreamTakeover(
+                        takeoverSteps.get(stepIndex),
+                        handle.getStreamIndex(),
+                        stream.tag,
+                        pageReader,
+                        () -> Math.min(settings.maxTransactionBytes(), handle.getMaxPublicationBytes()),
+                        (transaction, onVisible) -> handle.publishTransaction(transaction, unused -> onVisible.run()),
+                        () -> handleTakeoverStepFinished(stream, stepIndex)));
         if (stream.equals(streams.get(0))) {
             // No takeover starts before this stream's progress is read, which follows the claims.
             handle.claimTargets(destinations, assignment.jobInstanceId(), claimPolicy, takeover::findRetirement);
@@ -248,11 +274,24 @@ public final class Publisher {
                 reportConflict(conflict);
                 return;
             }
-            checkedTakeovers.add(() -> takeover.resumeFromProgress(stored, this::reportConflict));
+            checkedTakeovers.add(stepIndex -> takeover.resumeStep(stepIndex, stored, this::reportConflict));
             if (checkedTakeovers.size() == streams.size()) {
-                checkedTakeovers.forEach(Runnable::run);
+                startTakeoverStep(0);
             }
         });
+    }
+
+    private void startTakeoverStep(int stepIndex) {
+        unfinishedStepCount = streams.size();
+        checkedTakeovers.forEach(takeover -> takeover.accept(stepIndex));
+    }
+
+    private void handleTakeoverStepFinished(Stream stream, int stepIndex) {
+        if (stepIndex == takeoverSteps.size() - 1) {
+            handleParentOutputPublished(stream);
+        } else if (--unfinishedStepCount == 0) {
+            startTakeoverStep(stepIndex + 1);
+        }
     }
 
     private void handleParentOutputPublished(Stream stream) {
@@ -285,7 +324,14 @@ public final class Publisher {
     }
 
     private void reportFailure(Failure failure) {
-        close();
-        listener.handleFailure(failure);
+        if (failure.isFatal() && assignment.takeover().role() == ControlMessage.AttemptRole.DEFERRING_COMMAND) {
+            // The replay shares the page reader.
+            closeStreams();
+            deferralCause = deferralCause == null ? failure : deferralCause;
+            listener.handleDeferral();
+        } else {
+            close();
+            listener.handleFailure(failure);
+        }
     }
 }

@@ -91,6 +91,11 @@ final class StreamTakeover {
         }
     }
 
+    /** Ends the takeover of a stream that has nothing to publish. */
+    void skipTakeover() {
+        onFinished.run();
+    }
+
     /** Continues after the epoch through which the coordinators know that all output is visible. */
     void resumeFromPublishedEpoch() {
         publishFrom(new StreamProgress(parent.attempt(), assignment.takeover().publishedEpoch() + 1, 0));

@@ -2,6 +2,7 @@ package io.keylane.engine.source;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
@@ -34,6 +35,17 @@ public final class SourceDriver {
     public interface RejectionHandler {
         /** Returns false if {@code failure} must fail the job. */
         boolean handleFailure(Object input, Exception failure);
+    }
+
+    /** Stands for input that may no longer exist, and that the attempt does not read. */
+    private static final class EmptyReader implements SourceReader<Object> {
+        @Override
+        public int pollRecords(SourceOutput<Object> output, int maxRecordCount) {
+            return 0;
+        }
+
+        @Override
+        public void close() {}
     }
 
     private final int taskIndex;
@@ -144,6 +156,10 @@ public final class SourceDriver {
 
     public void openReaders(EventLoop loop, Runnable wakeUp) {
         watermarkAlignment.onResume = wakeUp;
+        if (assignment.takeover().role() != ControlMessage.AttemptRole.WORKERS) {
+            inputs.forEach(input -> input.reader = new EmptyReader());
+            return;
+        }
         for (SourceInput input : inputs) {
             List<PartitionOffset> offsets = input.partitions.values().stream()
                     .filter(state -> !state.start.hasEnded())

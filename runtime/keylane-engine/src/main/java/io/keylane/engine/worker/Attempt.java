@@ -324,5 +324,11 @@ final class Attempt {
         public void handleFailure(Failure newFailure) {
             recordFailure(newFailure);
         }
+
+        @Override
+        public void handleDeferral() {
+            updatePause();
+            onReportChanged.run();
+        }
     }
 }

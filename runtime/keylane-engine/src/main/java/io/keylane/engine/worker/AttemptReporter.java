@@ -39,7 +39,8 @@ final class AttemptReporter {
                 components.collector.getNextEpoch() <= attempt.getTriggeredEpoch()
                         && !components.collector.isNextEpochStaged(),
                 attempt.createAlignmentReports(),
-                hasTaskInState(SourceState.CAUGHT_UP) && !hasTaskInState(SourceState.BACKLOG));
+                hasTaskInState(SourceState.CAUGHT_UP) && !hasTaskInState(SourceState.BACKLOG),
+                components.publisher.findDeferralCause());
     }
 
     private boolean hasTaskInState(SourceState state) {

@@ -538,6 +538,7 @@ public final class Worker implements MessageHandler {
                         context.job().describeOutage(),
                         false,
                         Map.of(),
-                        false);
+                        false,
+                        null);
     }
 }

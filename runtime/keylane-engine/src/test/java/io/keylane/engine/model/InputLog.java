@@ -1,5 +1,6 @@
 package io.keylane.engine.model;
 
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
@@ -24,6 +25,7 @@ public final class InputLog<T> implements Source<T> {
     private final BitSet endedPartitions = new BitSet();
     private final BitSet withheldPartitions = new BitSet();
     private boolean startsAtEnd;
+    private boolean isReplaced;
     private boolean areEndOffsetsCurrent = true;
     private boolean checksFullOutput;
     private long replayCount;
@@ -35,6 +37,11 @@ public final class InputLog<T> implements Source<T> {
         for (int partition = 0; partition < partitionCount; partition++) {
             partitions.add(new ArrayList<>());
         }
+    }
+
+    /** While it is set, the input has another identity, and no view opens a reader. */
+    public void setReplaced(boolean isNowReplaced) {
+        isReplaced = isNowReplaced;
     }
 
     /** Makes a new job start at the offsets that the partitions end at when it discovers them. */
@@ -108,8 +115,8 @@ public final class InputLog<T> implements Source<T> {
     @Override
     public List<PartitionOffset> discoverPartitions() {
         return IntStream.range(0, partitions.size())
-                .mapToObj(partition ->
-                        new PartitionOffset(partition, IDENTITY, startsAtEnd ? getEndOffset(partition) : 0))
+                .mapToObj(partition -> new PartitionOffset(
+                        partition, isReplaced ? "other" : IDENTITY, startsAtEnd ? getEndOffset(partition) : 0))
                 .toList();
     }
 
@@ -128,6 +135,9 @@ public final class InputLog<T> implements Source<T> {
 
             @Override
             public SourceReader<T> openReader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
+                if (isReplaced) {
+                    throw new ConnectorException("The input was replaced");
+                }
                 return new Reader(startOffsets, wakeUp, !isWarmingUp.getAsBoolean());
             }
         };

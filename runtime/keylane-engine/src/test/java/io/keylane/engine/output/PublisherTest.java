@@ -13,6 +13,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.NetworkConditions;
 import io.keylane.protocol.testing.SimulatedCluster;
@@ -263,7 +264,8 @@ class PublisherTest {
         var imported = new CheckpointId(1, 1);
         String restoreId = new UUID(0, 1).toString();
         new OutputSuccession(destination, "instance", imported, 0).findRepeatedOutput(restoreId, true);
-        var takeover = new ControlMessage.Takeover(1, List.of(), 1, List.of(), List.of(restoreId), 0);
+        var takeover = new ControlMessage.Takeover(
+                1, List.of(), 1, List.of(), List.of(restoreId), 0, List.of(), AttemptRole.WORKERS);
         Publisher publisher =
                 createPublisher(TestAssignments.createAssignment(3, imported, 1, 2, takeover), 0, destination);
         publisher.start();
@@ -625,7 +627,9 @@ class PublisherTest {
                 publishedEpoch,
                 streamPositions,
                 discardedIds,
-                0);
+                0,
+                List.of(),
+                AttemptRole.WORKERS);
         return TestAssignments.createAssignment(attempt, parent, workerCount, 2, takeover);
     }
 

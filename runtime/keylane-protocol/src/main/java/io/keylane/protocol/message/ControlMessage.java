@@ -5,6 +5,7 @@ import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DeclaredSource;
+import io.keylane.protocol.DeferredOutput;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EpochVector;
@@ -243,6 +244,7 @@ public sealed interface ControlMessage extends Message {
      * @param isDraining whether the oldest unacknowledged epoch is triggered, but not yet staged
      * @param alignments by source
      * @param isCaughtUp whether it reads partitions, and has no backlog in any
+     * @param outputFailure why it publishes nothing more, although its tasks continue; see {@link AttemptRole#DEFERRING_COMMAND}
      */
     record WorkerReport(
             String jobName,
@@ -262,7 +264,8 @@ public sealed interface ControlMessage extends Message {
             String connectorOutage,
             boolean isDraining,
             Map<String, AlignmentReport> alignments,
-            boolean isCaughtUp)
+            boolean isCaughtUp,
+            @Nullable Failure outputFailure)
             implements ControlMessage {}
 
     /** Follows each report of a worker that runs a second lane. */
@@ -305,9 +308,19 @@ public sealed interface ControlMessage extends Message {
     /** A source partition at the attempt's parent checkpoint, and the task that reads it. */
     record AssignedPartition(SourcePosition position, int task) {}
 
+    /** Who runs an attempt. */
+    enum AttemptRole {
+        WORKERS,
+        /** A command that replays the exchange log, and opens no source. */
+        COMMAND,
+        /** Likewise, but after a fatal failure of its output it finishes the replay, and leaves all output to a later attempt. */
+        DEFERRING_COMMAND
+    }
+
     /**
      * The output that a new attempt must publish before its own. No checkpoint of an attempt completes before all its
-     * workers have finished their takeover, so only the attempt of the parent checkpoint can have unpublished output.
+     * workers have finished their takeover, so only the attempt of the parent checkpoint can have unpublished output, and those
+     * in {@code deferredOutputs}.
      *
      * @param streamCount the highest worker count of any attempt so far; worker w fences the streams s with
      *     s % workerCount == w
@@ -317,6 +330,7 @@ public sealed interface ControlMessage extends Message {
      * @param streams for each stream of the parent's attempt; empty if unknown
      * @param discardedInstanceIds those of the cluster's last imports that were discarded, whose markers continue nothing
      * @param firstAttempt the streams may have progress of this attempt, which the parent's continues; or 0
+     * @param deferredOutputs those that precede the parent's, oldest first. The attempt then has one worker.
      */
     record Takeover(
             int streamCount,
@@ -324,9 +338,11 @@ public sealed interface ControlMessage extends Message {
             long publishedEpoch,
             List<StreamPosition> streams,
             List<String> discardedInstanceIds,
-            int firstAttempt) {
+            int firstAttempt,
+            List<DeferredOutput> deferredOutputs,
+            AttemptRole role) {
         public Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch, List<StreamPosition> streams) {
-            this(streamCount, outboxShards, publishedEpoch, streams, List.of(), 0);
+            this(streamCount, outboxShards, publishedEpoch, streams, List.of(), 0, List.of(), AttemptRole.WORKERS);
         }
     }
 
@@ -396,32 +412,58 @@ public sealed interface ControlMessage extends Message {
                     : new CheckpointId(parent.attempt(), parentVector.getWorkerEpoch(streamIndex));
         }
 
-        public Assignment withDiscardedInstanceIds(List<String> instanceIds) {
+        /** Adds what the leader knows beyond the job's record. */
+        public Assignment withLeaderState(List<String> discardedInstanceIds, AttemptRole role) {
+            return withParent(
+                    parent,
+                    parentVector,
+                    new Takeover(
+                            takeover.streamCount,
+                            takeover.outboxShards,
+                            takeover.publishedEpoch,
+                            takeover.streams,
+                            discardedInstanceIds,
+                            takeover.firstAttempt,
+                            takeover.deferredOutputs,
+                            role));
+        }
+
+        /** Returns this assignment as if {@code output} were that of its parent. It serves only that takeover. */
+        public Assignment withParentOutput(DeferredOutput output) {
+            return withParent(
+                    output.parent(),
+                    output.parentVector(),
+                    new Takeover(
+                            takeover.streamCount,
+                            output.outboxShards(),
+                            takeover.publishedEpoch,
+                            output.streams(),
+                            takeover.discardedInstanceIds,
+                            output.firstAttempt(),
+                            List.of(),
+                            takeover.role));
+        }
+
+        private Assignment withParent(CheckpointId newParent, @Nullable EpochVector newVector, Takeover newTakeover) {
             return new Assignment(
                     jobId,
                     jobInstanceId,
                     attempt,
-                    parent,
+                    newParent,
                     workers,
                     keyGroupOwners,
                     keyGroupWatermarks,
                     partitions,
                     catalog,
                     placement,
-                    new Takeover(
-                            takeover.streamCount,
-                            takeover.outboxShards,
-                            takeover.publishedEpoch,
-                            takeover.streams,
-                            instanceIds,
-                            takeover.firstAttempt),
+                    newTakeover,
                     eventTime,
                     sinkPartitionCounts,
                     skippedRecords,
                     formerPartitionCounts,
                     alignments,
                     isElastic,
-                    parentVector,
+                    newVector,
                     replay,
                     lanes);
         }

@@ -136,7 +136,8 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             throw new PromiseViolation(P2, "The replay at %s has read input", next.checkpoint());
         } else if (next.replay() == null
                 && previous.replay() != null
-                && (!previous.replay().isFinished() || outputs.getUnpublishedCount() > 0)) {
+                && (!previous.replay().isFinished()
+                        || (outputs.getUnpublishedCount() > 0 && !restarts.expectsOutputRefusal()))) {
             throw new PromiseViolation(P3, "checkpoint=%s precedes the output of the replay", next.checkpoint());
         }
     }

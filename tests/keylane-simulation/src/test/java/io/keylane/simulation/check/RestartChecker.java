@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the causes and the number of a job's restarts. A restart would otherwise hide an exception from a bug. */
 public final class RestartChecker {
+    public static final String OUTPUT_REFUSAL = "The destination refuses the output";
+
     /** Each worker may still join, and the last fault may still be detected. */
     private static final int MAX_ATTEMPT_COUNT_AFTER_FAULTS = 5;
 
     private final Set<Integer> overloadedAttempts = new HashSet<>();
     private @Nullable JobRecord previous;
+    private @Nullable String fatalFailureText;
     private int burstCount;
     private boolean haveFaultsEnded;
     private boolean mayRebalance;
@@ -25,6 +28,15 @@ public final class RestartChecker {
 
     /** Whether any attempt was a continuation, which requires local recovery. */
     private boolean hasMovedLane;
+
+    /** Permits the fatal failures whose message contains {@code text}, for a test that causes one. */
+    public void expectFatalFailure(String text) {
+        fatalFailureText = text;
+    }
+
+    boolean expectsOutputRefusal() {
+        return OUTPUT_REFUSAL.equals(fatalFailureText);
+    }
 
     /** Permits one further rollback by flow control. */
     public void recordBurst() {
@@ -58,7 +70,7 @@ public final class RestartChecker {
     private void checkFailure(JobRecord revision) {
         Lifecycle lifecycle = revision.lifecycle();
         Failure failure = lifecycle.failure();
-        if (failure == null) {
+        if (failure == null || (fatalFailureText != null && failure.message().contains(fatalFailureText))) {
             return;
         }
         boolean isOverload = failure.message().contains(OverloadException.class.getName());

@@ -1,11 +1,13 @@
 package io.keylane.simulation.cluster;
 
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.engine.model.Observation;
 import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.simulation.check.RestartChecker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +49,7 @@ public final class SimulatedDestination implements Destination {
     private Outcome nextOutcome = Outcome.COMMITTED;
     private boolean isAvailable = true;
     private String outage = "";
+    private long acceptedCount = Long.MAX_VALUE;
 
     public SimulatedDestination(SimulatedCluster simulation) {
         this.simulation = simulation;
@@ -60,6 +63,11 @@ public final class SimulatedDestination implements Destination {
 
     public void setAvailable(boolean isAvailable) {
         this.isAvailable = isAvailable;
+    }
+
+    /** Makes each transaction after the next {@code transactionCount} fail fatally. */
+    public void refuseOutputAfter(long transactionCount) {
+        acceptedCount = transactionCount;
     }
 
     public void setOutage(String outage) {
@@ -149,6 +157,9 @@ public final class SimulatedDestination implements Destination {
             requireAvailable(isReachable);
             if (isFenced()) {
                 throw new InjectedFault("The writer is fenced");
+            }
+            if (acceptedCount-- <= 0) {
+                throw new ConnectorException(RestartChecker.OUTPUT_REFUSAL);
             }
             List<Observation> observations = new ArrayList<>();
             records.forEachRecord(record -> observations.add(Observation.read(record)));

@@ -78,7 +78,7 @@ final class LogReplayer {
                             || isStopped.getAsBoolean()
                             || client.describeOutput().checkpoint().isAfter(commit));
             String failure = findFailure.get();
-            if (failure != null) {
+            if (failure != null && client.describeOutput().isUnaligned()) {
                 throw new StartupException("Cannot apply the job's logged records: " + failure);
             } else if (isStopped.getAsBoolean()) {
                 return;

@@ -266,7 +266,8 @@ public final class CheckpointTracker {
     public @Nullable CompleteCheckpoint findCompletion(JobRecord job, boolean needsPin, boolean mayBePartial) {
         // A continuation keeps all streams, so a later takeover could still publish what this one has not.
         boolean isTakeoverPending = !areTakeoversComplete() && !job.attempt().isContinuation();
-        if (workers.isEmpty() || isTakeoverPending || isReplayOutputPending(job)) {
+        boolean defersOutput = findOutputFailure() != null;
+        if (workers.isEmpty() || (!defersOutput && (isTakeoverPending || isReplayOutputPending(job)))) {
             return null;
         }
         long epoch = workers.stream()
@@ -280,7 +281,7 @@ public final class CheckpointTracker {
                         .noneMatch(index -> acknowledgments.get(index).epoch() > job.getWorkerEpoch(index))) {
             return null;
         }
-        CompleteCheckpoint completion = createCompletion(job, acknowledgments, needsPin);
+        CompleteCheckpoint completion = createCompletion(job, acknowledgments, needsPin, isTakeoverPending);
         // This also refuses a quorum under an older placement, which may include a replica that has been deleted since.
         return completion.advancesJob(job)
                         && (mayBePartial || completion.checkpoint().epoch() > job.decidedEpoch())
@@ -296,7 +297,7 @@ public final class CheckpointTracker {
     }
 
     private CompleteCheckpoint createCompletion(
-            JobRecord job, List<EpochAcknowledgment> acknowledgments, boolean needsPin) {
+            JobRecord job, List<EpochAcknowledgment> acknowledgments, boolean needsPin, boolean defersTakeover) {
         List<WorkerEpoch> workerEpochs =
                 acknowledgments.stream().map(EpochAcknowledgment::toWorkerEpoch).toList();
         boolean isAligned = workerEpochs.stream().allMatch(WorkerEpoch::isAligned);
@@ -336,7 +337,8 @@ public final class CheckpointTracker {
                                 .map(EpochAcknowledgment::replayPositions)
                                 .reduce(LogReplay::mergePositions)
                                 .orElseThrow()
-                        : new long[0]);
+                        : new long[0],
+                defersTakeover);
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */
@@ -383,6 +385,11 @@ public final class CheckpointTracker {
             }
         }
         return failure;
+    }
+
+    /** Returns why a command's attempt publishes nothing more, or null. */
+    public @Nullable Failure findOutputFailure() {
+        return workers.isEmpty() ? null : workers.get(0).outputFailure;
     }
 
     /** Returns the epoch through which no outbox is needed. It advances even if no further checkpoint completes. */

@@ -33,6 +33,9 @@ public final class WorkerProgress {
     @Nullable
     Failure failure;
 
+    @Nullable
+    Failure outputFailure;
+
     WorkerProgress(AssignedWorker worker) {
         this.worker = worker;
     }
@@ -57,6 +60,7 @@ public final class WorkerProgress {
         alignments = report.alignments();
         isDraining = report.isDraining();
         isCaughtUp = report.isCaughtUp();
+        outputFailure = outputFailure == null ? report.outputFailure() : outputFailure;
         if (report.failure() != null && (failure == null || report.failure().isFatal())) {
             failure = report.failure();
         }

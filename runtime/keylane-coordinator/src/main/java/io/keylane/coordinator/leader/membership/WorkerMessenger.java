@@ -4,6 +4,7 @@ import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.ControlMessage.Dismissal;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.WarmUpAssignment;
@@ -44,9 +45,15 @@ public final class WorkerMessenger {
     private void sendAssignment(WorkerSession session, JobRecord job) {
         if (job.lifecycle().isActive() && !job.hasAttemptCompletedCheckpoint()) {
             session.assignmentNanos = context.clock.getNanos();
+            AttemptRole commandRole = job.recoveryPoint().permitsDeferral(job.attempt())
+                    ? AttemptRole.DEFERRING_COMMAND
+                    : AttemptRole.COMMAND;
             context.sendMessage(
                     session.getName(),
-                    job.toAssignment().withDiscardedInstanceIds(context.state.listDiscardedInstanceIds()));
+                    job.toAssignment()
+                            .withLeaderState(
+                                    context.state.listDiscardedInstanceIds(),
+                                    session.isReplayTool ? commandRole : AttemptRole.WORKERS));
         }
     }
 

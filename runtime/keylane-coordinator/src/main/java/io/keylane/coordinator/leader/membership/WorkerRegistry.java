@@ -313,6 +313,14 @@ public final class WorkerRegistry {
                             .formatted(registration.jobName()));
             return;
         }
+        if (!hasConflict && !canPublishDeferredOutput(session, job)) {
+            refuseWorker(
+                    session,
+                    ("job='%s' has output that a destination has refused, and only its previous version can publish that. Start a"
+                                    + " worker of that version, or export the state and import it with --replace")
+                            .formatted(registration.jobName()));
+            return;
+        }
         session.isAdmitted = !hasConflict;
     }
 
@@ -326,6 +334,13 @@ public final class WorkerRegistry {
                     tool,
                     "The job's code or arguments differ from those of its last workers. Start one of these workers, or use their class path");
         }
+    }
+
+    /** Stored output names its destinations by their indexes, and a deferring command may have stored no progress that maps them. */
+    private static boolean canPublishDeferredOutput(WorkerSession session, @Nullable JobRecord job) {
+        return job == null
+                || job.recoveryPoint().deferredOutputs().isEmpty()
+                || job.recoveryPoint().graphFingerprint().equals(session.graphFingerprint);
     }
 
     private static boolean canReadExchangeLog(WorkerSession session, @Nullable JobRecord job) {
