@@ -1,0 +1,63 @@
+import io.keylane.api.*;
+import io.keylane.api.broadcast.*;
+import io.keylane.api.function.*;
+import io.keylane.api.serialization.*;
+import io.keylane.api.state.*;
+import io.keylane.json.JsonFormat;
+import io.keylane.kafka.*;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Reads a key of the table "rules" at each input record's append time, and writes "OFFSET;RULE_KEY;TIME;VALUE". Arguments: the bootstrap servers, and
+ * optionally "json-keys".
+ */
+public final class TableJob implements Job {
+    record Request(String card, long offset, long timeMillis) {}
+
+    public record RuleKey(String bank, String card) implements Comparable<RuleKey> {
+        @Override
+        public int compareTo(RuleKey other) {
+            return Comparator.comparing(RuleKey::bank).thenComparing(RuleKey::card).compare(this, other);
+        }
+    }
+
+    @Override
+    public String getName() {
+        return "TableJob";
+    }
+
+    @Override
+    public void defineGraph(JobGraph graph, List<String> arguments) {
+        KafkaCluster kafka = KafkaCluster.builder(arguments.get(0)).build();
+        KeyedFunction<String, Request, String> ruleReader = arguments.contains("json-keys")
+                ? createReader(graph, kafka, JsonFormat.forClass(RuleKey.class), card -> new RuleKey("bank", card))
+                : createReader(graph, kafka, Serializers.STRING, card -> card);
+        graph.readFrom("input", KafkaSource.builder(kafka, "input").setFormerPartitionCounts().build())
+                .map(record -> new Request(new String(record.key(), StandardCharsets.UTF_8), record.offset(), record.timestamp()))
+                .keyBy(Request::card, Serializers.STRING, Serializers.forRecord(Request.class))
+                .process("reader", ruleReader)
+                .writeTo(KafkaSink.create(kafka, "output", (text, writer) -> writer.writeValue(text)));
+    }
+
+    private static <K extends Comparable<? super K>> RuleReader<K> createReader(
+            JobGraph graph, KafkaCluster kafka, Serializer<K> keyFormat, Function<String, K> createKey) {
+        return new RuleReader<>(graph.broadcast("rules", KafkaBroadcastSource.create(kafka, "rules", keyFormat, Serializers.STRING)), createKey);
+    }
+
+    record RuleReader<K extends Comparable<? super K>>(BroadcastState<K, String> rules, Function<String, K> createKey)
+            implements KeyedFunction<String, Request, String> {
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<String> processRecord(String card, Request request, StateReader reader) {
+            var rule = reader.read(rules, createKey.apply(card), request.timeMillis());
+            return context -> context.emit(request.offset() + ";" + card + ";" + request.timeMillis() + ";" + rule.get());
+        }
+    }
+}
