@@ -5,6 +5,8 @@ import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.Command;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
+import io.keylane.protocol.message.LookupMessage.Subscription;
+import io.keylane.protocol.message.LookupMessage.TermReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -91,10 +93,28 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         leadership.handleMessage(senderName, message);
         if (message instanceof StorageReport report) {
             log.recordStorageHistory(senderName, report.findHistoryId());
+        } else if (message instanceof Subscription subscription) {
+            reportTerm(senderName, subscription);
         }
         if (leader != null) {
             leader.handleMessage(senderName, message);
             applyPendingCommands();
+        }
+    }
+
+    /** A reader trusts a leader's notices only while a majority confirms its term. */
+    private void reportTerm(String readerName, Subscription subscription) {
+        long term = log.getCurrentTerm();
+        if (term > 0) {
+            sentMessageCount.incrementAndGet();
+            environment
+                    .getTransport()
+                    .sendMessage(
+                            readerName,
+                            new TermReport(
+                                    state.getIdentity().historyId(),
+                                    term + state.getIdentity().termOffset(),
+                                    subscription.sentNanos()));
         }
     }
 

@@ -28,6 +28,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class LookupTest {
     /** The storage keys of value state 0, and of one entry of map state 1, for the key "k". */
@@ -62,6 +64,21 @@ final class LookupTest {
         assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-1 old old");
         commitEpoch(staged);
         assertThat(lookUpKey(staged)).isEqualTo("1-2 new new");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"k,false", "other,true"})
+    void marksResultAsFinalUnlessStagedSegmentHasItsKey(String stagedKey, boolean isFinal) {
+        String storageKey = "\2" + (char) stagedKey.length() + stagedKey + "n";
+        probe.sendSegments(
+                "a",
+                new CheckpointId(1, 2),
+                job.completed,
+                List.of(StorageProbe.createSegment(0, Map.of(storageKey, "new"), "")));
+        cluster.runFor(200);
+
+        assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-1 old old");
+        assertThat(results.get(0).isFinal()).isEqualTo(isFinal);
     }
 
     @Test
@@ -157,7 +174,8 @@ final class LookupTest {
     private void sendQuery(CheckpointId floor) {
         reader.getTransport()
                 .sendMessage(
-                        "a", new LookupRequest(0, 1, List.of(new KeyQuery(0, 0, floor, new byte[] {'k'}, SELECTION))));
+                        "a",
+                        new LookupRequest(0, 1, List.of(new KeyQuery(0, 0, floor, new byte[] {'k'}, SELECTION, true))));
     }
 
     /** Returns the checkpoint and the values of both states, or the status of a refusal. */

@@ -3,8 +3,10 @@ package io.keylane.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.coordinator.testing.SimulatedLog.Conditions;
 import io.keylane.engine.model.Seeds;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.stateclient.lookup.KeyState;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +138,56 @@ class LookupScenarioTest extends Scenario {
     }
 
     @Test
+    void readsNoCheckpointFromBeforeOutageOfNotices() {
+        startJob();
+        Runnable deliverNotices = runWithoutCommits(() -> {
+            isolateNodes(List.of("storage-0"), List.of(LookupReader.NODE_NAME));
+            return holdMessages((receiverName, message) -> message instanceof JobNotice);
+        });
+        CheckpointId missed = cluster.getChecker().getCompleted();
+        runWithInput(Duration.ofSeconds(3));
+
+        deliverNotices.run();
+        runWithInput(Duration.ofMillis(200));
+
+        assertThat(reader.runLookup().join()).map(KeyState::getCheckpoint).noneMatch(missed::isAfter);
+    }
+
+    @Test
+    void failsBesideDeposedLeader() {
+        startJob();
+        Conditions reliable = Conditions.RELIABLE;
+        cluster.getLog()
+                .setConditions(new Conditions(
+                        0,
+                        reliable.maxCommitDelay(),
+                        reliable.maxFollowerLag(),
+                        reliable.electionTimeout(),
+                        Duration.ofDays(1)));
+        runWithoutCommits(() -> isolateNodes(
+                List.of(cluster.getLog().getLeaderName(), "storage-0", LookupReader.NODE_NAME), List.of()));
+        runWithInput(LookupReader.MAX_STALENESS);
+
+        assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("only replica 'storage-0'");
+    }
+
+    @Test
+    void failsIfTwoReplicasLackCommitOfStagedWrites() {
+        startJob();
+        runWithoutCommits(() -> {
+            cluster.appendRecords(200);
+            isolateNodes(List.of(LookupReader.NODE_NAME), List.of("storage-0", "storage-1"));
+            return isolateNodes(
+                    List.of("storage-0", "storage-1"),
+                    cluster.getWorkers().stream().map(Host::getName).toList());
+        });
+        cluster.getWorkers().forEach(Host::kill);
+        cluster.getSimulation().runFor(LookupReader.MAX_STALENESS.multipliedBy(2));
+
+        assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("may have completed");
+    }
+
+    @Test
     void failsWhileItCannotConfirmCheckpointsOfRunningJob() {
         startJob();
         cluster.getNetwork()
@@ -147,5 +200,25 @@ class LookupScenarioTest extends Scenario {
         cluster.getNetwork().healPartitions();
         runWithInput(Duration.ofSeconds(2));
         assertThat(reader.runLookup()).isCompleted();
+    }
+
+    /** Starts a fault while all nodes have the same last commit, and returns after the next one. */
+    private <T> T runWithoutCommits(Supplier<T> fault) {
+        cluster.getWorkers().forEach(worker -> worker.setPaused(true));
+        cluster.getSimulation().runFor(Duration.ofMillis(200));
+        T result = fault.get();
+        cluster.getWorkers().forEach(worker -> worker.setPaused(false));
+        runUntilNextCheckpoint();
+        return result;
+    }
+
+    /** Cuts {@code names} off from all other hosts but {@code peerNames}, and returns those hosts. */
+    private List<String> isolateNodes(List<String> names, List<String> peerNames) {
+        List<String> others = cluster.getHosts().stream()
+                .map(Host::getName)
+                .filter(name -> !names.contains(name) && !peerNames.contains(name))
+                .toList();
+        cluster.getNetwork().partition(names, others);
+        return others;
     }
 }

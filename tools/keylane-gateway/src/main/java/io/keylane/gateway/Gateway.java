@@ -57,7 +57,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private static SslContext createServerContext(TlsContexts contexts) {
-        if (!contexts.getScope().permitsMessage(new LookupMessage.Subscription("", null))) {
+        if (!contexts.getScope().permitsMessage(new LookupMessage.Subscription("", null, 0))) {
             throw new StartupException("The certificate has roles=%s, expected reader"
                     .formatted(contexts.getScope().roles()));
         }

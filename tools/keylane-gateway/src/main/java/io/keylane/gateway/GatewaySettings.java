@@ -24,7 +24,7 @@ public final class GatewaySettings {
     static final Setting<Duration> MAX_STALENESS = new Setting<>(
             "gateway.max-staleness",
             "1s",
-            "How long a replica may answer from a checkpoint after the gateway has learned of a later one. After this time without a leading coordinator, a lookup needs two replicas.",
+            "How long a replica may answer from a checkpoint after a majority of the coordinators last confirmed it as the latest. Later, a lookup needs two replicas.",
             SettingParsers.createDurationParser("100ms", "60s"));
     static final Setting<Optional<Integer>> THREADS = new Setting<>(
             "gateway.threads",

@@ -318,7 +318,8 @@ class GatewayHttpTest {
                         new LayoutVersion(0, 0, 0, 0),
                         null,
                         ShardCommits.createEven(CheckpointId.INITIAL),
-                        Map.of()));
+                        Map.of(),
+                        0));
         announceCatalog(2, catalog);
 
         assertThat(postBody(VALID_BODY)).contains("503", "has no job 'fraud'");
@@ -398,7 +399,8 @@ class GatewayHttpTest {
                         new LayoutVersion(0, 1, revision, 1),
                         new JobLayout("first", catalog, placement),
                         ShardCommits.createEven(CHECKPOINT),
-                        Map.of("card", new byte[1], "terminal", new byte[1])));
+                        Map.of("card", new byte[1], "terminal", new byte[1]),
+                        0));
     }
 
     private KeyResult answerQuery(KeyQuery query) {
@@ -419,7 +421,8 @@ class GatewayHttpTest {
                 KeyStatus.OK,
                 CHECKPOINT,
                 cell.toByteArray(),
-                List.of(new EntryPage(entry.toByteArray(), true)));
+                List.of(new EntryPage(entry.toByteArray(), true)),
+                true);
     }
 
     private EmbeddedChannel openConnection(String text) {

@@ -46,7 +46,8 @@ final class LookupSubscribers {
                             version,
                             null,
                             ShardCommits.createEven(CheckpointId.INITIAL),
-                            Map.of()));
+                            Map.of(),
+                            subscription.sentNanos()));
         }
     }
 
@@ -79,7 +80,14 @@ final class LookupSubscribers {
                 new ShardCommits(job.getCompleted(), job.recoveryPoint().computeShardLeads());
         context.sendMessage(
                 nodeName,
-                new JobNotice(context.getDirectiveTerm(), job.revision(), version, layout, commits, watermarks));
+                new JobNotice(
+                        context.getDirectiveTerm(),
+                        job.revision(),
+                        version,
+                        layout,
+                        commits,
+                        watermarks,
+                        subscription.sentNanos()));
     }
 
     private static Map<String, byte[]> encodeExpiryWatermarks(JobRecord job) {

@@ -34,6 +34,11 @@ public interface ReplicatedLog {
     /** Proposes {@code command} without blocking. It may be lost, or committed after later proposals. */
     void proposeCommand(byte[] command);
 
+    /** Returns the highest term that this coordinator has voted or followed in, or 0 if it may have forgotten a vote. Does not block. */
+    default long getCurrentTerm() {
+        return 0;
+    }
+
     /** Returns why this running coordinator cannot acknowledge entries or take part in an election, as in "has ..."; or an empty string. */
     default String describeFailure() {
         return "";

@@ -145,6 +145,19 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public long getCurrentTerm() {
+        RaftServer currentServer = server;
+        try {
+            return currentServer != null && guard.isVerified()
+                    ? currentServer.getDivision(GROUP_ID).getInfo().getCurrentTerm()
+                    : 0;
+        } catch (IOException e) {
+            // The server is closing.
+            return 0;
+        }
+    }
+
+    @Override
     public List<String> getPeerNames() {
         return peerNames;
     }

@@ -206,6 +206,7 @@ public final class SimulatedLog {
         Listener listener;
         int appliedCount;
         long leadershipTerm;
+        boolean isLeading;
         boolean isVerified;
         String failure = "";
 
@@ -227,6 +228,12 @@ public final class SimulatedLog {
                     }
                 });
             }
+        }
+
+        /** Only a former leader misses an election. */
+        @Override
+        public long getCurrentTerm() {
+            return isLeading ? leadershipTerm : term;
         }
 
         @Override
@@ -263,6 +270,7 @@ public final class SimulatedLog {
                 listener.handleLeadershipLoss();
                 applyEntries(entryCount);
                 leadershipTerm = newTerm;
+                isLeading = true;
                 listener.handleLeadership(newTerm);
             });
         }
@@ -270,6 +278,7 @@ public final class SimulatedLog {
         void endLeadership(long endedTerm) {
             node.getMainLoop().execute(() -> {
                 if (leadershipTerm == endedTerm) {
+                    isLeading = false;
                     listener.handleLeadershipLoss();
                 }
             });

@@ -23,8 +23,21 @@ public sealed interface LookupMessage extends Message {
     /** {@code catalog} is that of the last completed checkpoint. */
     record JobLayout(String jobInstanceId, StateCatalog catalog, Placement placement) {}
 
-    /** Sent periodically to all coordinators. The leader answers with a {@link JobNotice}, and sends one with each change. */
-    record Subscription(String jobName, @Nullable LayoutVersion knownVersion) implements LookupMessage {
+    /**
+     * Sent periodically to all coordinators. Each answers with a {@link TermReport}. The leader also answers with a {@link JobNotice}, and
+     * sends one with each change.
+     *
+     * @param sentNanos by the subscriber's clock; the responses repeat it as {@code subscriptionNanos}
+     */
+    record Subscription(String jobName, @Nullable LayoutVersion knownVersion, long sentNanos) implements LookupMessage {
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.CONTROL;
+        }
+    }
+
+    /** The sender has voted for no leader after that of {@code term}, which compares with the term of a {@link JobNotice}. */
+    record TermReport(long historyId, long term, long subscriptionNanos) implements LookupMessage {
         @Override
         public TrafficClass getTrafficClass() {
             return TrafficClass.CONTROL;
@@ -45,7 +58,8 @@ public sealed interface LookupMessage extends Message {
             LayoutVersion version,
             @Nullable JobLayout layout,
             ShardCommits commits,
-            Map<String, byte[]> expiryWatermarks)
+            Map<String, byte[]> expiryWatermarks,
+            long subscriptionNanos)
             implements LookupMessage {
         @Override
         public TrafficClass getTrafficClass() {
@@ -56,8 +70,14 @@ public sealed interface LookupMessage extends Message {
     /** The states to read. Each collection yields up to {@code pageSize} entries, from the map key {@code pageStart} on. */
     record StateSelection(int[] valueStateIds, int[] collectionStateIds, int pageSize, byte[] pageStart) {}
 
-    /** Reads all selected states of one key at one checkpoint, which is {@code floor} or a later one. */
-    record KeyQuery(long queryId, int shard, CheckpointId floor, byte[] key, StateSelection selection) {}
+    /** Reads all selected states of one key at one checkpoint, which is {@code floor} or a later one. With {@code checksStagedSegments}, the result may be final. */
+    record KeyQuery(
+            long queryId,
+            int shard,
+            CheckpointId floor,
+            byte[] key,
+            StateSelection selection,
+            boolean checksStagedSegments) {}
 
     record LookupRequest(long historyId, int jobId, List<KeyQuery> queries) implements LookupMessage {
         /** Bounds the work of a reader thread between two responses. */
@@ -82,10 +102,24 @@ public sealed interface LookupMessage extends Message {
     /** Entries in the format of {@code Entries}, expired ones included. It has at least one unless {@code isLast}. */
     record EntryPage(byte[] entries, boolean isLast) {}
 
-    /** If the status is OK, it has one cell per selected value state and one page per selected collection. */
-    record KeyResult(long queryId, KeyStatus status, CheckpointId checkpoint, byte[] cells, List<EntryPage> pages) {
+    /**
+     * If the status is OK, it has one cell per selected value state and one page per selected collection.
+     *
+     * @param isFinal whether it is also the result at each later checkpoint whose segment the replica has
+     */
+    record KeyResult(
+            long queryId,
+            KeyStatus status,
+            CheckpointId checkpoint,
+            byte[] cells,
+            List<EntryPage> pages,
+            boolean isFinal) {
         public static KeyResult createRefusal(KeyQuery query, KeyStatus status) {
-            return new KeyResult(query.queryId(), status, CheckpointId.INITIAL, new byte[0], List.of());
+            return new KeyResult(query.queryId(), status, CheckpointId.INITIAL, new byte[0], List.of(), false);
+        }
+
+        public KeyResult markFinal() {
+            return new KeyResult(queryId, status, checkpoint, cells, pages, true);
         }
 
         public long countBytes() {

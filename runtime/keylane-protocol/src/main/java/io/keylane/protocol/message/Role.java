@@ -35,7 +35,7 @@ public enum Role {
             new Rule(Set.of(COORDINATOR, STORAGE), Backup.class),
             new Rule(Set.of(COORDINATOR, ADMIN), EditMessage.PurgeRequest.class),
             new Rule(Set.of(STORAGE), BackupMessage.BackupAck.class, LookupMessage.LookupResponse.class),
-            new Rule(Set.of(COORDINATOR), LookupMessage.JobNotice.class),
+            new Rule(Set.of(COORDINATOR), LookupMessage.JobNotice.class, LookupMessage.TermReport.class),
             new Rule(Set.of(READER, ADMIN), LookupMessage.class),
             new Rule(Set.of(STORAGE, WORKER), DirectiveRejection.class),
             new Rule(

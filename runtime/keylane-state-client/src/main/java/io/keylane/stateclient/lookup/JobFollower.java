@@ -6,6 +6,7 @@ import io.keylane.protocol.message.LookupMessage.JobLayout;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
 import io.keylane.protocol.message.LookupMessage.Subscription;
+import io.keylane.protocol.message.LookupMessage.TermReport;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.Transport;
@@ -17,21 +18,23 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Subscribes to a job at the coordinators, and keeps its recent views. The last view outlives its leader, but
- * may be outdated while {@link #isLeaderSilent}.
+ * Subscribes to a job at the coordinators, and keeps its recent views. A view ages from the last time at which a majority of the
+ * coordinators confirmed it, however late its notice arrives. The last view outlives its leader, but may be outdated while {@link
+ * #isLeaderSilent}.
  *
  * <p>Thread ownership: the main loop, except {@link #getLatestView} and {@link #getNoticeAgeNanos}.
  */
 final class JobFollower {
-    private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private record SupersededView(JobView view, long supersededNanos) {}
+    private record SupersededView(JobView view, long confirmedNanos) {}
 
     private final EventLoop loop;
     private final Transport transport;
     private final List<NodeEndpoint> coordinators;
     private final String jobName;
     private final long maxStalenessNanos;
+    private final LeaderConfirmations confirmations;
 
     /** Newest first. All are of the job of {@code latestView}. */
     private final ArrayDeque<SupersededView> earlierViews = new ArrayDeque<>();
@@ -40,6 +43,9 @@ final class JobFollower {
     private volatile @Nullable JobNotice latestNotice;
     private volatile long noticeNanos;
 
+    /** Until this time, no commit had followed those of {@code latestView}. */
+    private long confirmedNanos;
+
     JobFollower(Environment environment, List<NodeEndpoint> coordinators, String jobName, Duration maxStaleness) {
         this.loop = environment.getMainLoop();
         this.transport = environment.getTransport();
@@ -47,15 +53,22 @@ final class JobFollower {
         this.jobName = jobName;
         this.maxStalenessNanos = maxStaleness.toNanos();
         this.noticeNanos = loop.getNanos();
+        this.confirmedNanos = noticeNanos - maxStalenessNanos;
+        this.confirmations = new LeaderConfirmations(coordinators.size());
         coordinators.forEach(transport::registerEndpoint);
     }
 
     void renewSubscription() {
         JobView view = latestView;
-        var subscription = new Subscription(jobName, view == null ? null : view.getVersion());
+        var subscription = new Subscription(jobName, view == null ? null : view.getVersion(), loop.getNanos());
         coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), subscription));
         discardStaleViews();
-        loop.schedule(RENEWAL_INTERVAL_NANOS, this::renewSubscription);
+        loop.schedule(Math.min(MAX_RENEWAL_INTERVAL_NANOS, maxStalenessNanos / 4), this::renewSubscription);
+    }
+
+    void handleReport(String coordinatorName, TermReport report) {
+        confirmations.addReport(coordinatorName, report);
+        confirmLatestView();
     }
 
     void handleNotice(JobNotice notice) {
@@ -73,13 +86,23 @@ final class JobFollower {
         if (previous == null || !previous.getVersion().hasSameJob(notice.version())) {
             earlierViews.clear();
         } else if (previous.getRevision() != notice.revision()) {
-            earlierViews.addFirst(new SupersededView(previous, noticeNanos));
+            earlierViews.addFirst(new SupersededView(previous, confirmedNanos));
         }
         if (notice.layout() != null) {
             notice.layout().placement().nodes().forEach(transport::registerEndpoint);
         }
         latestView = layout == null ? null : new JobView(notice, layout);
         latestNotice = notice;
+        confirmLatestView();
+    }
+
+    private void confirmLatestView() {
+        JobNotice notice = latestNotice;
+        if (notice != null) {
+            confirmations
+                    .findConfirmedNanos(notice)
+                    .ifPresent(nanos -> confirmedNanos += Math.max(0, nanos - confirmedNanos));
+        }
     }
 
     /** A former leader may still send notices. Revisions order those of one job, and terms those of different jobs. */
@@ -116,9 +139,9 @@ final class JobFollower {
         return loop.getNanos() - noticeNanos;
     }
 
-    /** Returns whether the last notice is too old to exclude that the job has continued behind a network partition. */
+    /** Returns whether the last confirmation is too old to exclude that the job has continued behind a network partition. */
     boolean isLeaderSilent() {
-        return getNoticeAgeNanos() >= maxStalenessNanos;
+        return loop.getNanos() - confirmedNanos >= maxStalenessNanos;
     }
 
     /** Returns the oldest view whose checkpoints a replica may still answer from. */
@@ -134,6 +157,7 @@ final class JobFollower {
         if (latest.getCommit(shard).equals(checkpoint)) {
             return latest;
         }
+        discardStaleViews();
         for (SupersededView earlier : earlierViews) {
             if (earlier.view.getCommit(shard).equals(checkpoint)) {
                 return earlier.view;
@@ -144,7 +168,7 @@ final class JobFollower {
 
     private void discardStaleViews() {
         while (!earlierViews.isEmpty()
-                && loop.getNanos() - earlierViews.getLast().supersededNanos >= maxStalenessNanos) {
+                && loop.getNanos() - earlierViews.getLast().confirmedNanos >= maxStalenessNanos) {
             earlierViews.removeLast();
         }
     }

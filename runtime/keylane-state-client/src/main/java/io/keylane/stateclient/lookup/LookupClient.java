@@ -8,6 +8,7 @@ import io.keylane.protocol.message.LookupMessage.KeyQuery;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
 import io.keylane.protocol.message.LookupMessage.KeyStatus;
 import io.keylane.protocol.message.LookupMessage.LookupResponse;
+import io.keylane.protocol.message.LookupMessage.TermReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
@@ -33,8 +34,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * shard's filters in memory, and to the next one if that refuses or is slow.
  *
  * <p>Invariant: a result is accepted only at a checkpoint that a leader has announced as the shard's commit. That notice has the
- * formats and expiry watermarks of exactly this checkpoint. While the leader is silent, two of the three replicas must answer: no
- * job continues without both.
+ * formats and expiry watermarks of exactly this checkpoint. While the leader is silent, two of the three replicas must give a final
+ * result: one of them has each later segment that is committed.
  *
  * <p>Thread ownership: the main loop, on which results also complete. Any thread may call the methods that do not handle messages.
  */
@@ -84,8 +85,7 @@ public final class LookupClient implements MessageHandler {
     /**
      * Starts a client that receives all messages of {@code environment}.
      *
-     * @param maxStaleness how long a checkpoint may be read after the notice of a later one, and from a single
-     *     replica after the last notice
+     * @param maxStaleness how long a checkpoint may be read from a single replica after it was last confirmed as the latest
      */
     public static LookupClient startClient(
             Environment environment,
@@ -133,6 +133,8 @@ public final class LookupClient implements MessageHandler {
         if (message instanceof LookupResponse response) {
             long nowNanos = loop.getNanos();
             response.results().forEach(result -> handleResult(senderName, result, nowNanos));
+        } else if (message instanceof TermReport report) {
+            follower.handleReport(senderName, report);
         } else if (message instanceof JobNotice notice) {
             follower.handleNotice(notice);
             List<PendingLookup> waitingLookups = List.copyOf(lookupsAwaitingNotice);
@@ -140,10 +142,21 @@ public final class LookupClient implements MessageHandler {
             for (PendingLookup pending : waitingLookups) {
                 for (PendingKey key : pending.keys) {
                     if (key.state == null && key.earlyResult != null && verifyJob(pending)) {
-                        tryAcceptResult(pending, key, key.earlyResult);
+                        recheckEarlyResult(pending, key, key.earlyResult);
                     }
                 }
             }
+        }
+    }
+
+    /** An unconfirmed notice does not make one replica's result current, so the key is then read again. */
+    private void recheckEarlyResult(PendingLookup pending, PendingKey key, KeyResult result) {
+        if (needsQuorum(key, result)) {
+            pending.resultBytes -= result.countBytes();
+            pendingBytes -= result.countBytes();
+            key.earlyResult = null;
+        } else {
+            tryAcceptResult(pending, key, result);
         }
     }
 
@@ -183,7 +196,8 @@ public final class LookupClient implements MessageHandler {
         }
         CheckpointId oldestCommit = follower.getOldestView().getCommit(key.shard);
         CheckpointId floor = oldestCommit.isAfter(key.floor) ? oldestCommit : key.floor;
-        var query = new KeyQuery(queryId, key.shard, floor, key.key, pending.lookup.selection());
+        var query =
+                new KeyQuery(queryId, key.shard, floor, key.key, pending.lookup.selection(), follower.isLeaderSilent());
         key.nextReplicaIndex = batcher.addQuery(follower.getLatestView(), query, key.nextReplicaIndex) + 1;
         return queryId;
     }
@@ -207,7 +221,7 @@ public final class LookupClient implements MessageHandler {
             }
         }
         if (result.status() == KeyStatus.OK) {
-            if (follower.isLeaderSilent() && follower.findView(key.shard, result.checkpoint()) != null) {
+            if (needsQuorum(key, result)) {
                 handleQuorumResult(pending, keyIndex, nodeName, result);
             } else {
                 tryAcceptResult(pending, key, result);
@@ -226,13 +240,22 @@ public final class LookupClient implements MessageHandler {
         }
     }
 
+    private boolean needsQuorum(PendingKey key, KeyResult result) {
+        return follower.isLeaderSilent() && follower.findView(key.shard, result.checkpoint()) != null;
+    }
+
     /** Accepts the result of a second replica, unless another result has shown that a later checkpoint is complete. */
     private void handleQuorumResult(PendingLookup pending, int keyIndex, String nodeName, KeyResult result) {
         PendingKey key = pending.keys.get(keyIndex);
         if (key.earlyResult != null) {
             return;
         }
-        if (key.unconfirmedNodeName == null) {
+        if (!result.isFinal()) {
+            key.hasOpenResult = true;
+            if (key.transmissionCount < Placement.REPLICA_COUNT) {
+                sendQuery(pending, keyIndex);
+            }
+        } else if (key.unconfirmedNodeName == null) {
             key.unconfirmedNodeName = nodeName;
             hedgeBudget.recordRequest();
             sendQuery(pending, keyIndex);
@@ -320,6 +343,9 @@ public final class LookupClient implements MessageHandler {
         CheckpointId commit = follower.getLatestView().getCommit(key.shard);
         if (key.earlyResult != null) {
             return "no leading coordinator has confirmed checkpoint %s".formatted(key.earlyResult.checkpoint());
+        } else if (key.hasOpenResult) {
+            return "no leading coordinator is reachable, and a checkpoint after %s may have completed and changed the key"
+                    .formatted(commit);
         } else if (key.unconfirmedNodeName != null) {
             return "no leading coordinator is reachable, and only replica '%s' of shard %d has answered; 2 are required"
                     .formatted(key.unconfirmedNodeName, key.shard);

@@ -27,6 +27,9 @@ final class PendingLookup {
         @Nullable
         String unconfirmedNodeName;
 
+        /** Whether a result that was not final arrived while the leader was silent. */
+        boolean hasOpenResult;
+
         @Nullable
         KeyState state;
 

@@ -90,12 +90,21 @@ final class LookupTask {
         for (KeyRead read : reads) {
             // A read that raced with the deletion or import of its shard may have found a present key absent.
             boolean isValid = read.shard.getGeneration() == read.generation;
-            results.add(isValid ? read.result : KeyResult.createRefusal(read.query, KeyStatus.UNAVAILABLE));
+            results.add(
+                    isValid ? checkStagedSegments(read) : KeyResult.createRefusal(read.query, KeyStatus.UNAVAILABLE));
             if (isValid && corruptShards.get(read.shard.getIndex())) {
                 job.markDamaged(read.shard);
             }
         }
         return results;
+    }
+
+    private static KeyResult checkStagedSegments(KeyRead read) {
+        return read.query.checksStagedSegments()
+                        && read.result.status() == KeyStatus.OK
+                        && !StagedChanges.canChangeResult(read.shard, read.query, read.result)
+                ? read.result.markFinal()
+                : read.result;
     }
 
     /** Returns false if the store has found corrupt data. */
@@ -189,7 +198,7 @@ final class LookupTask {
         }
         return isTooLarge
                 ? KeyResult.createRefusal(read.query, KeyStatus.TOO_LARGE)
-                : new KeyResult(read.query.queryId(), KeyStatus.OK, checkpoint, cells.toByteArray(), pages);
+                : new KeyResult(read.query.queryId(), KeyStatus.OK, checkpoint, cells.toByteArray(), pages, false);
     }
 
     private EntryPage scanPage(KeyRead read, int stateId, byte[] pageStart, int pageSize) {

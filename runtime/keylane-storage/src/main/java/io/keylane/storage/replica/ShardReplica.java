@@ -7,6 +7,7 @@ import io.keylane.storage.log.LogEntry;
 import io.keylane.storage.log.SpillFile;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +146,14 @@ public final class ShardReplica {
 
     public CheckpointId getTip() {
         return staged.isEmpty() ? committed : staged.getLast().position().checkpoint();
+    }
+
+    /** Returns whether {@code condition} accepts the entries of a staged segment, or those of one are not in memory. */
+    public boolean mayHaveStagedEntries(Predicate<byte[]> condition) {
+        return staged.stream()
+                .anyMatch(segment -> segment.entries() == null
+                        ? segment.entryBytes() > 0 || !segment.earlierParts().isEmpty()
+                        : condition.test(segment.entries()));
     }
 
     /** Returns the other replicas and the learner; empty unless the placement gives the shard to this node. */

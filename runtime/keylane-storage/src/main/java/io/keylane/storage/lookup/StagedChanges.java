@@ -1,0 +1,73 @@
+package io.keylane.storage.lookup;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.message.LookupMessage.EntryPage;
+import io.keylane.protocol.message.LookupMessage.KeyQuery;
+import io.keylane.protocol.message.LookupMessage.KeyResult;
+import io.keylane.storage.replica.ShardReplica;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Decides whether a segment that a replica has received could change the result of a lookup. It runs on the main loop. */
+final class StagedChanges {
+    private StagedChanges() {}
+
+    /** A staged segment's checkpoint may be complete, and has a watermark that only the coordinators know. */
+    static boolean canChangeResult(ShardReplica shard, KeyQuery query, KeyResult result) {
+        if (shard.getTip().equals(result.checkpoint())) {
+            return false;
+        } else if (!shard.getCommitted().equals(result.checkpoint()) || hasExpiringCell(result)) {
+            return true;
+        }
+        List<byte[]> prefixes = listStatePrefixes(query);
+        return shard.mayHaveStagedEntries(entries ->
+                hasEntry(entries, entry -> prefixes.stream().anyMatch(prefix -> hasKeyPrefix(entries, entry, prefix))));
+    }
+
+    private static boolean hasExpiringCell(KeyResult result) {
+        Predicate<EntryCursor> expires = cell -> cell.getExpiry() != State.NO_EXPIRY;
+        EntryCursor cell = new EntryCursor();
+        for (ByteReader cells = new ByteReader(result.cells()); cells.getRemainingBytes() > 0; ) {
+            cell.readCell(cells);
+            if (expires.test(cell)) {
+                return true;
+            }
+        }
+        return result.pages().stream().map(EntryPage::entries).anyMatch(entries -> hasEntry(entries, expires));
+    }
+
+    private static List<byte[]> listStatePrefixes(KeyQuery query) {
+        return IntStream.concat(
+                        Arrays.stream(query.selection().valueStateIds()),
+                        Arrays.stream(query.selection().collectionStateIds()))
+                .mapToObj(stateId -> {
+                    ByteWriter prefix = new ByteWriter();
+                    StorageKeys.writeStatePrefix(prefix, stateId, query.key());
+                    return prefix.toByteArray();
+                })
+                .toList();
+    }
+
+    private static boolean hasEntry(byte[] entries, Predicate<EntryCursor> condition) {
+        EntryCursor entry = new EntryCursor();
+        for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
+            entry.readEntry(reader);
+            if (condition.test(entry)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasKeyPrefix(byte[] entries, EntryCursor entry, byte[] prefix) {
+        int offset = entry.getKeyOffset();
+        return entry.getKeyLength() >= prefix.length
+                && Arrays.equals(entries, offset, offset + prefix.length, prefix, 0, prefix.length);
+    }
+}
