@@ -10,6 +10,16 @@ import urllib.request
 from pathlib import Path
 
 
+def print_results(body: str) -> None:
+    """Prints the text of each result unchanged, because a float would round its decimals."""
+    decoder = json.JSONDecoder(parse_int=str)
+    position = body.index("[")
+    while body[position] != "]":
+        start = position + 1
+        position = decoder.raw_decode(body, start)[1]
+        print(body[start:position])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("url", help="the URL that keylane gateway prints")
@@ -31,8 +41,7 @@ def main() -> None:
     tls_context = ssl.create_default_context(cafile=options.ca_file)
     try:
         with urllib.request.urlopen(request, timeout=5, context=tls_context) as response:
-            for result in json.load(response)["results"]:
-                print(json.dumps(result))
+            print_results(response.read().decode())
     except urllib.error.HTTPError as error:
         sys.exit(f"The lookup failed with status {error.code}: {error.read().decode()}")
     except OSError as error:

@@ -1,6 +1,8 @@
 package io.keylane.gatewayclient;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -11,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -22,6 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -31,7 +37,12 @@ public final class GatewayClient {
     private static final String JSON_TYPE = "application/json";
 
     /** Names the fields of keys as an export does, and keeps all digits of numbers. */
-    private static final JsonMapper MAPPER = JsonMapper.builder()
+    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNumberLength(Integer.MAX_VALUE)
+                            .maxNameLength(Integer.MAX_VALUE)
+                            .build())
+                    .build())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
@@ -82,13 +93,26 @@ public final class GatewayClient {
      * @throws GatewayException if the gateway answers with an error
      */
     public List<KeyValues> lookUpKeys(LookupQuery query) throws IOException, InterruptedException {
-        return parseResponse(httpClient.send(createRequest(query), HttpResponse.BodyHandlers.ofByteArray()));
+        try {
+            return lookUpKeysAsync(query).get();
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof IOException failure ? failure : new IOException(exception.getCause());
+        }
     }
 
     /** Like {@link #lookUpKeys}, without blocking. */
     public CompletableFuture<List<KeyValues>> lookUpKeysAsync(LookupQuery query) {
-        return httpClient
-                .sendAsync(createRequest(query), HttpResponse.BodyHandlers.ofByteArray())
+        var exchange = httpClient.sendAsync(createRequest(query), HttpResponse.BodyHandlers.ofByteArray());
+        // The timeout of a request ends with the response's headers.
+        return exchange.copy()
+                .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionallyCompose(failure -> {
+                    exchange.cancel(true);
+                    return CompletableFuture.failedFuture(
+                            failure instanceof TimeoutException
+                                    ? new HttpTimeoutException("The lookup did not finish within timeout=" + timeout)
+                                    : failure);
+                })
                 .thenApply(response -> {
                     try {
                         return parseResponse(response);

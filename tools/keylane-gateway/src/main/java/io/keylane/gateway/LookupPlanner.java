@@ -67,6 +67,11 @@ final class LookupPlanner {
 
     /** A limited reader learns nothing about the states that it may not read, not even whether they exist. */
     private List<Integer> selectStates(LookupBody body, Permissions permissions, StateCatalog catalog) {
+        permissions.findAmbiguousGrant(body.operator, catalog.schemas()).ifPresent(grant -> {
+            throw new RequestException(
+                    Code.FORBIDDEN,
+                    "The grant '%s' of gateway.readers is ambiguous: it fits states of two operators".formatted(grant));
+        });
         Map<String, Integer> permittedIds = new LinkedHashMap<>();
         for (int stateId = 0; stateId < catalog.schemas().size(); stateId++) {
             StateSchema schema = catalog.schemas().get(stateId);

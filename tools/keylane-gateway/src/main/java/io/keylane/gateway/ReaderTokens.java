@@ -6,6 +6,7 @@ import io.keylane.node.StartupException;
 import io.keylane.node.config.SettingParsers;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
+import io.keylane.protocol.StateSchema;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -13,6 +14,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +29,22 @@ final class ReaderTokens {
 
         boolean permitsState(String operator, String state) {
             return grants == null || grants.contains(operator) || grants.contains(operator + "/" + state);
+        }
+
+        /** Returns a grant for {@code operator} that also names another of {@code schemas}, since a name may contain a slash. */
+        Optional<String> findAmbiguousGrant(String operator, List<StateSchema> schemas) {
+            return Objects.requireNonNullElse(grants, Set.<String>of()).stream()
+                    .filter(grant -> {
+                        List<String> namedOperators = schemas.stream()
+                                .filter(schema -> grant.equals(
+                                        schema.state().isEmpty()
+                                                ? schema.operator()
+                                                : schema.operator() + "/" + schema.state()))
+                                .map(StateSchema::operator)
+                                .toList();
+                        return namedOperators.size() > 1 && namedOperators.contains(operator);
+                    })
+                    .findFirst();
         }
     }
 

@@ -45,6 +45,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,6 +67,8 @@ class GatewayHttpTest {
     record Profile(long count) {}
 
     record ExtendedProfile(long count, long amount) {}
+
+    record EmptyProfile() {}
 
     record Terminal(String merchantId, int number) {}
 
@@ -156,6 +159,8 @@ class GatewayHttpTest {
             {'operator':'card','keys':'4111'} | 400 | keys must be an array
             {'operator':'card','keys':['a',4111]} | 400 | keys[1]: expected a JSON string
             {'operator':'terminal','keys':['4111']} | 400 | keys[0]
+            {'operator':'terminal','keys':[{'merchant_id':'4111'}]} | 400 | KEY.number is missing
+            {'operator':'terminal','keys':[{}]} | 400 | KEY.merchant_id is missing
             {'operator':'terminal','keys':[null]} | 400 | must not be null
             {'operator':'card','keys':[],'state':['profile']} | 400 | Unknown field 'state'
             {'operator':'card','keys':[],'states':[]} | 400 | must not be empty
@@ -305,6 +310,30 @@ class GatewayHttpTest {
 
         assertThat(postBody(VALID_BODY)).contains("503", "incompatible_format", "amount");
         assertThat(postBody(VALID_BODY.replace("profile", "holds"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void refusesStateFromWhichUpgradeHasRemovedField() {
+        announceCatalog(
+                2,
+                client.getLatestView()
+                        .getLayout()
+                        .catalog()
+                        .withSchemas(StateSchema.describeGraph(createGraph(EmptyProfile.class))));
+
+        assertThat(postBody(VALID_BODY)).contains("503", "incompatible_format", "count");
+    }
+
+    @Test
+    void refusesGrantThatNamesStateAndOperator() {
+        List<StateSchema> schemas = new ArrayList<>(StateSchema.describeGraph(createGraph(Profile.class)));
+        schemas.add(new StateSchema("card/profile", "", StateSchema.Kind.TIMERS, "string", "", ""));
+        schemas.add(new StateSchema("card/profile", "secret", StateSchema.Kind.VALUE, "string", "", "long"));
+        announceCatalog(2, new StateCatalog(schemas));
+        token = ClusterCredentials.readToken(directory.resolve("reader-scoring.token"));
+
+        assertThat(postBody("{'operator':'card/profile','keys':['a']}")).contains("403", "ambiguous");
+        assertThat(postBody(VALID_BODY)).contains("403", "ambiguous");
     }
 
     @Test

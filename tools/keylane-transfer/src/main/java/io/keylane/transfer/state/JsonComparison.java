@@ -36,6 +36,27 @@ final class JsonComparison {
         return input.isArray() ? findChangedElement(input, stored, path) : findChangedField(input, stored, path);
     }
 
+    /**
+     * Returns the path of a field of {@code stored} that {@code input} lacks, or null. An input with as many fields is complete, but may name them
+     * as annotations do.
+     */
+    static @Nullable String findMissingField(JsonNode input, JsonNode stored, String path) {
+        if (countFields(input) >= countFields(stored)) {
+            return null;
+        }
+        for (Map.Entry<String, JsonNode> field : stored.properties()) {
+            if (!input.has(field.getKey())) {
+                return path + "." + field.getKey();
+            }
+        }
+        return "A nested field of " + path;
+    }
+
+    private static int countFields(JsonNode node) {
+        return node.properties().size()
+                + node.valueStream().mapToInt(JsonComparison::countFields).sum();
+    }
+
     private @Nullable String findChangedField(JsonNode input, JsonNode stored, String path) {
         for (Map.Entry<String, JsonNode> field : input.properties()) {
             String name = field.getKey();

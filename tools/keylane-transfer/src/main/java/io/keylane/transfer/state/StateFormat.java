@@ -90,7 +90,7 @@ public record StateFormat(
         return storedFormat.equals(Serializers.STRING.getFormat()) ? new ValueJson<>(Serializers.STRING) : BYTES;
     }
 
-    /** Returns the format of one state, whatever the job does with the others. Refuses a job that cannot show all its fields. */
+    /** Returns the format of one state, whatever the job does with the others. Refuses a job whose fields differ from the stored ones. */
     public static StateFormat getCompleteFormat(JobGraph graph, StateCatalog stored, int stateId) {
         StateSchema schema = stored.schemas().get(stateId);
         List<StateSchema> declared = StateSchema.describeGraph(graph).stream()
@@ -99,6 +99,7 @@ public record StateFormat(
                 .toList();
         StateFormat format = createFormat(graph, extendCatalog(stored, declared), stateId);
         format.requireAllFields(schema);
+        format.requireNoOtherField(schema);
         return format;
     }
 
@@ -156,6 +157,16 @@ public record StateFormat(
                             .formatted(
                                     isStateMissing ? "" : "field='%s' of ".formatted(field),
                                     stored.state().isEmpty() ? stored.operator() : getName()));
+        }
+    }
+
+    /** Refuses a version of the job that would show a default value for a field that the checkpoint does not have. */
+    void requireNoOtherField(StateSchema stored) {
+        String field = FormatEvolution.findMissingField(schema.valueFormat(), stored.valueFormat());
+        if (field != null) {
+            throw new StartupException(
+                    "The job's classes have field='%s' of '%s', which the checkpoint lacks. Pass the version that last ran as --class-path"
+                            .formatted(field, getName()));
         }
     }
 

@@ -80,6 +80,10 @@ final class StateQuery {
     /** Writes one object with the key's entries. {@code keyText} is a string key itself, and otherwise JSON. */
     void writeKeyEntries(String operator, String keyText) throws IOException {
         List<StateFormat> operatorFormats = StateFormat.selectOperator(formats, operator);
+        List<StateSchema> storedSchemas = checkpoint.catalog().schemas();
+        operatorFormats.stream()
+                .filter(format -> format.stateId() < storedSchemas.size())
+                .forEach(format -> format.requireNoOtherField(storedSchemas.get(format.stateId())));
         byte[] key = operatorFormats.get(0).key().serializeArgument(keyText);
         int shard = KeyGroups.getKeyGroup(key, checkpoint.keyGroupWatermarks().length);
         generator.writeStartObject();

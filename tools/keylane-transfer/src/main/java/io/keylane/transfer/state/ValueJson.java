@@ -258,7 +258,7 @@ public final class ValueJson<T> {
         if (isBase64()) {
             return null;
         }
-        byte[] stored = mapping != null ? mapping.toJson(value).getBytes(UTF_8) : mapper.writeValueAsBytes(value);
+        byte[] stored = toJson(value);
         return Arrays.equals(input, stored)
                 ? null
                 : comparison.findChange(MAPPER.readTree(input), MAPPER.readTree(stored), name);
@@ -284,7 +284,7 @@ public final class ValueJson<T> {
         return serializer.getFormat().equals(Serializers.STRING.getFormat());
     }
 
-    /** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON. */
+    /** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON with all its fields. */
     public byte[] serializeArgument(String text) {
         if (isString()) {
             return Serializers.STRING.toBytes(text);
@@ -292,10 +292,31 @@ public final class ValueJson<T> {
         byte[] json = text.getBytes(UTF_8);
         byte[] storedKey = findStoredKey(json, 0, json.length);
         try {
-            return storedKey != null ? storedKey : serializer.toBytes(parseValue("KEY", json, 0, json.length));
+            return storedKey != null ? storedKey : serializer.toBytes(parseKey(json));
         } catch (IllegalArgumentException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
+    }
+
+    /** A default value for a missing field would make it another key. */
+    private T parseKey(byte[] json) {
+        T key = parseValue("KEY", json, 0, json.length);
+        String missingPath;
+        try {
+            missingPath = isBase64()
+                    ? null
+                    : JsonComparison.findMissingField(MAPPER.readTree(json), MAPPER.readTree(toJson(key)), "KEY");
+        } catch (IOException exception) {
+            throw new IllegalArgumentException(describeMismatch("KEY", exception), exception);
+        }
+        if (missingPath != null) {
+            throw new IllegalArgumentException(missingPath + " is missing; a key needs all its fields");
+        }
+        return key;
+    }
+
+    private byte[] toJson(T value) throws IOException {
+        return mapping != null ? mapping.toJson(value).getBytes(UTF_8) : mapper.writeValueAsBytes(value);
     }
 
     /** The messages of parsers quote their input, which is state data. */
