@@ -131,8 +131,14 @@ public final class KeyedStream<K, T> {
                         keySerializer,
                         recordSerializer,
                         deadLetters,
-                        eventTimeMillis)
-                .process(name, new PatternFunction<>(pattern, eventTimeMillis, recordSerializer));
+                        null)
+                .process(
+                        name,
+                        new OrderingFunction<>(
+                                new PatternFunction<>(pattern, eventTimeMillis, recordSerializer),
+                                eventTimeMillis,
+                                recordSerializer,
+                                true));
     }
 
     /** Groups each key's records into windows. {@code eventTimeMillis} must follow the time of the job's watermark. */
@@ -163,7 +169,9 @@ public final class KeyedStream<K, T> {
     public <O> DataStream<O> process(String name, KeyedFunction<K, T, O> function) {
         return addOperator(
                 name,
-                orderingTime == null ? function : new OrderingFunction<>(function, orderingTime, recordSerializer));
+                orderingTime == null
+                        ? function
+                        : new OrderingFunction<>(function, orderingTime, recordSerializer, false));
     }
 
     private <O> DataStream<O> addOperator(String name, KeyedFunction<K, T, O> function) {

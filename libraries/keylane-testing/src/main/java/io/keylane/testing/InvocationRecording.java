@@ -70,7 +70,8 @@ final class InvocationRecording<O> {
             if (method.getName().equals("continueWith")) {
                 replayedCallback = (Callback<O>) arguments[0];
                 return null;
-            } else if (method.getName().equals("runOutputStep")) {
+            } else if (method.getName().equals("runOutputStep")
+                    || method.getName().equals("runDespiteDeadLetter")) {
                 ((Runnable) arguments[0]).run();
                 return null;
             }
@@ -106,7 +107,7 @@ final class InvocationRecording<O> {
                     hasFailedStep = false;
                 };
                 return Proxies.invokeMethod(target, method, arguments);
-            } else if (isGetter(method)) {
+            } else if (isGetter(method) || method.getName().equals("runDespiteDeadLetter")) {
                 return Proxies.invokeMethod(target, method, arguments);
             }
             ObjectSnapshot snapshot = captureArguments(arguments);

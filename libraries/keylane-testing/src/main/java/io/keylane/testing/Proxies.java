@@ -24,6 +24,7 @@ final class Proxies {
             "setDeadLetterInput",
             "getRecordLocation",
             "resumeRecord",
+            "runDespiteDeadLetter",
             "getMaxMissedEventTime",
             "getExpiryWatermark");
 

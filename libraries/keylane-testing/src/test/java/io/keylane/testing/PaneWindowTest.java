@@ -107,7 +107,8 @@ class PaneWindowTest {
         harness.addRecords("payments", new Payment(0, "card", 0, 0));
 
         harness.upgradeJob(new GraphJob(graph -> {
-            List.of("card/panes", "card/pane-suffixes", "card/merged-panes").forEach(graph::confirmRemoval);
+            List.of("card/panes", "card/pane-suffixes", "card/merged-panes", "card/pane-progress")
+                    .forEach(graph::confirmRemoval);
             createJob(windows, new IdSum(), 0, 0).definition().accept(graph);
         }));
         harness.addRecords("payments", new Payment(1, "card", 10, 0));

@@ -5,10 +5,12 @@ import static io.keylane.testing.GraphJob.readTimedEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.DataStream;
+import io.keylane.api.KeyedStream;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
 import io.keylane.testing.TestJob.Event;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class RemovedOperatorTest {
@@ -49,7 +51,30 @@ class RemovedOperatorTest {
         assertThat(harness.getOutput(Long.class)).containsExactly(4L);
     }
 
+    @Test
+    void keepsOrderedRecordsOfOperatorThatIsDeclaredAgain() {
+        UnaryOperator<KeyedStream<String, Event>> ordering = events -> events.orderByEventTime(Event::timeMillis);
+        JobHarness harness =
+                JobHarness.builder(createJob(TUMBLING, true, ordering)).start();
+        harness.addRecords("refunds", new Event("a", 100), new Event("a", 200));
+        harness.upgradeJob(createJob(TUMBLING, false, ordering));
+        for (long timeMillis = 1000; timeMillis < 10_000; timeMillis += 1000) {
+            harness.advanceEventTime(timeMillis);
+        }
+
+        harness.upgradeJob(createJob(TUMBLING, true, ordering));
+        harness.addRecords("refunds", new Event("a", 100));
+        harness.advanceEventTime(40_000);
+
+        assertThat(harness.getOutput(Long.class)).containsExactly(3L);
+    }
+
     private static GraphJob createJob(Windows windows, boolean hasRefunds) {
+        return createJob(windows, hasRefunds, events -> events);
+    }
+
+    private static GraphJob createJob(
+            Windows windows, boolean hasRefunds, UnaryOperator<KeyedStream<String, Event>> ordering) {
         return new GraphJob(graph -> {
             keyEvents(readTimedEvents(graph, "payments"))
                     .window(TUMBLING, Event::timeMillis)
@@ -57,7 +82,7 @@ class RemovedOperatorTest {
                     .writeTo(Placeholders.createSink());
             if (hasRefunds) {
                 DataStream<Event> refunds = readTimedEvents(graph, "refunds");
-                keyEvents(refunds)
+                ordering.apply(keyEvents(refunds))
                         .window(windows, Event::timeMillis)
                         .withAllowedLateness(Duration.ofSeconds(10))
                         .countRecords("refund-windows")

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
@@ -11,6 +12,8 @@ import io.keylane.api.state.ListState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import io.keylane.api.temporal.JoinInterval;
+import io.keylane.api.temporal.SequencePattern;
 import io.keylane.api.window.Windows;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
@@ -28,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -310,6 +314,101 @@ class WatermarkScenarioTest {
                 store.applySegment(shard, store.getPosition(shard), page.toByteArray());
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 14000", "2000, 14000", "0, 10500", "0, 100000"})
+    void reopensWindowsWithPanesLikeThoseWithout(long latenessMillis, long wrongTimeMillis) {
+        Windows windows = Windows.createSliding(Duration.ofSeconds(10), Duration.ofSeconds(1));
+        cluster.operatorFactory = events -> {
+            var windowed =
+                    events.window(windows, Event::timeMillis).withAllowedLateness(Duration.ofMillis(latenessMillis));
+            return windowed.countRecords("panes")
+                    .map(result -> "panes %s %s %d".formatted(result.key(), result.window(), result.value()))
+                    .union(windowed.<String>process(
+                            "records",
+                            (key, window, records, context) ->
+                                    context.emit("records %s %s %d".formatted(key, window, records.size()))));
+        };
+        startWorker();
+        IntStream.range(0, 10).forEach(second -> sendEvent(new Event("key", second * 1000L, "")));
+        sendEvent(new Event("wrong", wrongTimeMillis, ""));
+
+        lowerWatermark(9000);
+        LongStream.of(9500, 8000, 11_500, 3500, 15_000).forEach(time -> sendEvent(new Event("key", time, "")));
+        sendEvent(new Event("last", WRONG_TIME_MILLIS, ""));
+
+        assertThat(listOutputs("panes key ")).isNotEmpty().isEqualTo(listOutputs("records key "));
+    }
+
+    @Test
+    void matchesTimelyRecordsAfterPartialMatchWithWrongTime() {
+        var pattern = SequencePattern.<Event>builder(Duration.ofSeconds(10))
+                .addStep(event -> event.text().equals("first"))
+                .addStep(event -> event.text().equals("second"))
+                .build();
+        cluster.operatorFactory = events -> events.matchPattern("pattern", pattern, Event::timeMillis)
+                .map(match -> "match at " + match.get(0).timeMillis());
+        startWorker();
+        sendEvent(new Event("key", WRONG_TIME_MILLIS, "first"));
+
+        lowerWatermark(0);
+        sendEvent(new Event("key", 100, "first"));
+        sendEvent(new Event("key", 200, "second"));
+
+        assertThat(cluster.getOutputs()).containsExactly("match at 100");
+    }
+
+    @Test
+    void joinsRestoredRecordsOfKeyThatHadRecordsUnderWrongWatermark() {
+        var interval = JoinInterval.create(Event::timeMillis, Event::timeMillis, Duration.ZERO, Duration.ofSeconds(1));
+        cluster.operatorFactory = events ->
+                events.joinWithin("join", events, interval, (first, second) -> second.text() + " " + first.text());
+        startWorker();
+        sendEvent(new Event("key", 500, "before"));
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+        sendEvent(new Event("key", 500, "same time"));
+        sendEvent(new Event("key", 5000, "later"));
+
+        lowerWatermark(0);
+        sendEvent(new Event("key", 600, "after"));
+
+        assertThat(listOutputs("after ")).containsExactlyInAnyOrder("before", "same time", "after");
+    }
+
+    @Test
+    void countsRecordAsLateThatFollowsLaterOneInBurst() {
+        var slowCluster = new CustomJobCluster(new LastTime(), 2, StorageSettings.DEFAULT);
+        slowCluster.operatorFactory =
+                events -> events.orderByEventTime(Event::timeMillis).process("ordered", new LastTime());
+        int timersPerSecond = 20;
+        slowCluster.startWorker(
+                "worker-0",
+                WorkerSettings.createDefault(
+                        new TaskLimits(1 << 24, 24 << 20, 16 << 20, 16 << 20, timersPerSecond, 4_000_000, 16_000_000)));
+        IntStream.range(0, 1000)
+                .forEach(index -> slowCluster.input.appendRecord(0, new Event("key-" + index, 1000, "key-" + index)));
+        slowCluster.commitInput();
+        slowCluster.input.appendRecord(1, new Event("clock", 1000, "clock"));
+        slowCluster.runUntil(() -> slowCluster.getOutputs().size() > 5);
+
+        String key = slowCluster.getOutputs().get(1).split(" ", 2)[0];
+        slowCluster.input.appendRecord(0, new Event(key, 999, "late"));
+        slowCluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(slowCluster.getOutputs())
+                .hasSizeLessThan(1000)
+                .anyMatch(output -> output.startsWith("late read 1000"));
+        assertThat(slowCluster.getJobRecord().recoveryPoint().getRecordCounts())
+                .extracting(count -> count.outcome())
+                .containsExactly(RecordOutcome.LATE);
+    }
+
+    private List<String> listOutputs(String prefix) {
+        return cluster.getOutputs().stream()
+                .filter(output -> output.startsWith(prefix))
+                .map(output -> output.substring(prefix.length()))
+                .toList();
     }
 
     private void startWorker() {

@@ -170,6 +170,11 @@ public interface KeyContext<O> extends StateReader, Output<O> {
         return true;
     }
 
+    /** For a function that processes a stored record in a timer: runs {@code writes} now, and again if a dead letter discards them. */
+    default void runDespiteDeadLetter(Runnable writes) {
+        writes.run();
+    }
+
     /** Counts the current record in the job's status and metrics. */
     default void countRecord(RecordOutcome outcome) {}
 

@@ -1,6 +1,7 @@
 package io.keylane.api.temporal;
 
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.TwoInputFunction;
@@ -14,13 +15,44 @@ import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Stores each record for as long as a timely record of the other input can match it. Jobs call {@code KeyedStream.joinWithin}. */
 public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<K, A, B, O> {
-    /** Bounds the times of a key's stored records, so that most records without a match need no scan. */
-    record Extent(long recordCount, long minTimeMillis, long maxTimeMillis) {}
+    /**
+     * Bounds the times of a key's stored records, so that most records without a match need no scan.
+     *
+     * @param recordCount the sequence number of the next record
+     * @param maxExpiredTimeMillis bounds the records that had expired before this extent, and that a lowered watermark restores; null if
+     *     release 0.4.0 began the extent
+     */
+    record Extent(
+            long recordCount,
+            long minTimeMillis,
+            long maxTimeMillis,
+            @Nullable Long maxExpiredTimeMillis) {
+        Extent addRecord(long timeMillis) {
+            return new Extent(
+                    recordCount + 1,
+                    Math.min(timeMillis, minTimeMillis),
+                    Math.max(timeMillis, maxTimeMillis),
+                    maxExpiredTimeMillis);
+        }
+
+        long getLatestTime() {
+            return Math.max(maxTimeMillis, Objects.requireNonNullElse(maxExpiredTimeMillis, Long.MIN_VALUE));
+        }
+
+        boolean mayOverlap(long startMillis, long endMillis) {
+            return getLatestTime() >= startMillis
+                    && (minTimeMillis < endMillis
+                            || maxExpiredTimeMillis == null
+                            || maxExpiredTimeMillis >= startMillis);
+        }
+    }
 
     /** The offsets lead from the time of a record to those of its matches. */
     private record Input<T>(
@@ -29,6 +61,8 @@ public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<
             ToLongFunction<T> timeMillis,
             long minOffsetMillis,
             long maxOffsetMillis) {}
+
+    private static final int SEQUENCE_BITS = 24;
 
     private final Input<A> firstInput;
     private final Input<B> secondInput;
@@ -84,10 +118,20 @@ public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<
                 MapState.declare(name + "-records", TimeKey.SERIALIZER, serializer)
                         .withTtl(ttl, timeMillis),
                 ValueState.declare(name + "-extent", Serializers.forStrictRecord(Extent.class))
-                        .withTtl(ttl, Extent::maxTimeMillis),
+                        .withTtl(ttl, Extent::getLatestTime),
                 timeMillis,
                 minOffset.toMillis(),
                 maxOffset.toMillis());
+    }
+
+    /** The first sequence number derives from the record's location, so that it replaces no expired record of its time. */
+    private static Extent beginExtent(long timeMillis, State<?> records, KeyContext<?> context) {
+        long addedMillis = records.getTtlMillis() - 1;
+        return new Extent(
+                Integer.toUnsignedLong(context.getRecordLocation().hashCode()) << SEQUENCE_BITS,
+                timeMillis,
+                timeMillis,
+                Math.max(context.getExpiryWatermark(records), Long.MIN_VALUE + addedMillis) - addedMillis);
     }
 
     private <T, U> Callback<O> joinRecord(
@@ -105,16 +149,12 @@ public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<
             if (Math.addExact(timeMillis, lateness.toMillis()) <= context.getExpiryWatermark(other.records)) {
                 context.countRecord(RecordOutcome.LATE);
             }
-            Extent extent = ownExtent.getOrDefault(new Extent(0, timeMillis, timeMillis));
+            Extent extent =
+                    Objects.requireNonNullElseGet(ownExtent.get(), () -> beginExtent(timeMillis, own.records, context));
             context.put(own.records, new TimeKey(timeMillis, extent.recordCount), record);
-            context.put(
-                    own.extent,
-                    new Extent(
-                            extent.recordCount + 1,
-                            Math.min(timeMillis, extent.minTimeMillis),
-                            Math.max(timeMillis, extent.maxTimeMillis)));
+            context.put(own.extent, extent.addRecord(timeMillis));
             Extent candidates = otherExtent.get();
-            if (candidates != null && candidates.minTimeMillis < endMillis && candidates.maxTimeMillis >= startMillis) {
+            if (candidates != null && candidates.mayOverlap(startMillis, endMillis)) {
                 var matches = context.readRange(
                         other.records, MapRange.between(new TimeKey(startMillis, 0), new TimeKey(endMillis, 0)));
                 context.continueWith(next -> matches.get()

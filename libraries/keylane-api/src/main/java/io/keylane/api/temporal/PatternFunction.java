@@ -2,7 +2,6 @@ package io.keylane.api.temporal;
 
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
-import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -60,19 +59,12 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
         StateFuture<PartialMatches<T>> stored = reader.read(partialMatches);
         return context -> {
             PartialMatches<T> old = stored.getOrDefault(new PartialMatches<>(List.of(), null));
-            List<List<T>> oldMatches = old.matches;
-            if (timeMillis <= context.getWatermark()
-                    || oldMatches.stream()
-                            .anyMatch(match -> eventTimeMillis.applyAsLong(match.get(match.size() - 1)) > timeMillis)) {
-                context.countRecord(RecordOutcome.DROPPED);
-                return;
-            }
             NavigableMap<Integer, List<T>> matches = advanceMatches(old, record, timeMillis);
             List<T> completeMatch = matches.get(pattern.steps.size());
             if (completeMatch == null && !matches.isEmpty()) {
                 context.put(
                         partialMatches, new PartialMatches<>(List.copyOf(matches.values()), pattern.exclusionIndexes));
-            } else if (!oldMatches.isEmpty()) {
+            } else if (!old.matches.isEmpty()) {
                 context.remove(partialMatches);
             }
             if (completeMatch != null) {
@@ -88,7 +80,9 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
             matches.put(1, List.of(record));
         }
         for (List<T> match : old.matches) {
+            // A match that ends after the record is from before a command lowered the watermark.
             if (!startsPattern(match, old.exclusionIndexes)
+                    || eventTimeMillis.applyAsLong(match.get(match.size() - 1)) > timeMillis
                     || timeMillis - eventTimeMillis.applyAsLong(match.get(0)) > pattern.maxDuration.toMillis()) {
                 continue;
             }

@@ -7,6 +7,7 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapRange;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
@@ -30,10 +31,23 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A pane has a timer for its first window that has yet to fire, and each window with a pane sets that of the next.
  *   <li>{@code mergedPanes} is absent if a pane of a fired window has changed since, or if its update has failed.
- *   <li>{@code summaries} has only the records that a version without panes has added.
+ *   <li>{@code summaries} has only the records that a version without panes has added, and those of reopened windows.
+ *   <li>A window that had closed before a command lowered the watermark is <i>reopened</i>. It ignores the panes, which have only some
+ *       of its former records.
  * </ul>
  */
 final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T, S, C, O> {
+    /**
+     * Exists while the key has a pane.
+     *
+     * @param closedTimeMillis the latest time whose windows a timer has closed
+     */
+    record Progress(long lastPaneStartMillis, long closedTimeMillis) {}
+
+    private static final Progress NO_PROGRESS = new Progress(Long.MIN_VALUE, Long.MIN_VALUE);
+    private static final ValueState<Progress> PROGRESS =
+            ValueState.declare("pane-progress", Serializers.forStrictRecord(Progress.class));
+
     /** By start, the latest first. */
     private final MapState<Long, S> panes;
 
@@ -47,14 +61,15 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
             WindowFunction<K, C, O> function) {
         super(windows, options, contents, function);
         panes = MapState.declare("panes", summaries.getKeySerializer(), contents.getSummarySerializer());
-        suffixes = MapState.declare("pane-suffixes", summaries.getKeySerializer(), contents.getSummarySerializer());
-        mergedPanes =
-                ValueState.declare("merged-panes", new MergedPanes.PanesSerializer<>(contents.getSummarySerializer()));
+        suffixes = MapState.declare(
+                DerivedWindowStates.SUFFIXES, summaries.getKeySerializer(), contents.getSummarySerializer());
+        mergedPanes = ValueState.declare(
+                DerivedWindowStates.MERGED_PANES, new MergedPanes.PanesSerializer<>(contents.getSummarySerializer()));
     }
 
     @Override
     List<State<?>> getWindowStates() {
-        return List.of(summaries, panes, suffixes, mergedPanes);
+        return List.of(summaries, panes, suffixes, mergedPanes, PROGRESS);
     }
 
     @Override
@@ -64,6 +79,7 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
         Window first = windows.getFirstWindow(timeMillis);
         Window last = windows.getLastWindow(timeMillis);
         StateFuture<S> stored = reader.read(panes, paneStart);
+        StateFuture<Progress> storedProgress = reader.read(PROGRESS);
         return initial -> runWithKeyWatermark(
                 listFiringWindows(first, last, initial.getWatermark()), initial, (context, watermark) -> {
                     long closedTime = Math.max(getCleanupWatermark(watermark), context.getRestoredCleanupWatermark());
@@ -73,25 +89,60 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
                     } else if (first.getMaxTimeMillis() <= closedTime) {
                         context.countRecord(RecordOutcome.LATE);
                     }
-                    S oldSummary = stored.get();
-                    context.put(panes, paneStart, contents.addRecord(oldSummary, paneStart, record, context));
-                    if (oldSummary == null) {
-                        context.setTimer(getCleanupTime(last), PANE_TAG_PREFIX + paneStart);
+                    Progress progress = storedProgress.getOrDefault(NO_PROGRESS);
+                    long reopenedTime = progress.closedTimeMillis;
+                    long firedTime = Math.max(watermark, Math.max(closedTime, reopenedTime));
+                    if (reopenedTime < last.getMaxTimeMillis()) {
+                        addToPane(paneStart, stored.get(), record, progress, context);
                     }
-                    long firedTime = Math.max(watermark, closedTime);
                     if (firedTime < last.getMaxTimeMillis()) {
                         context.setTimer(windows.getFirstWindow(Math.max(timeMillis, firedTime + 1))
                                 .getMaxTimeMillis());
                     }
                     if (first.getMaxTimeMillis() <= firedTime) {
                         context.remove(mergedPanes);
-                        fireAgain(
-                                key,
-                                Math.max(timeMillis, closedTime + 1),
-                                Math.min(watermark, last.getMaxTimeMillis()),
-                                context);
+                        long minTime = Math.max(timeMillis, closedTime + 1);
+                        long maxTime = last.getMaxTimeMillis();
+                        addToReopenedWindows(
+                                record,
+                                listWindows(minTime, Math.min(reopenedTime, maxTime)),
+                                watermark,
+                                context,
+                                next -> fireAgain(
+                                        key, listWindows(minTime, Math.min(watermark, maxTime)), reopenedTime, next));
                     }
                 });
+    }
+
+    private void addToPane(long paneStart, @Nullable S oldSummary, T record, Progress progress, KeyContext<O> context) {
+        context.put(panes, paneStart, contents.addRecord(oldSummary, paneStart, record, context));
+        if (oldSummary == null) {
+            context.setTimer(getCleanupTime(windows.getLastWindow(paneStart)), PANE_TAG_PREFIX + paneStart);
+        }
+        if (paneStart > progress.lastPaneStartMillis) {
+            context.put(PROGRESS, new Progress(paneStart, progress.closedTimeMillis));
+        }
+    }
+
+    private void addToReopenedWindows(
+            T record, List<Window> reopened, long watermark, KeyContext<O> context, Callback<O> onAdded) {
+        List<StateFuture<S>> stored = reopened.stream()
+                .map(window -> context.read(summaries, window.startMillis()))
+                .toList();
+        context.continueWith(next -> {
+            for (int index = 0; index < reopened.size(); index++) {
+                addRecord(reopened.get(index), stored.get(index).get(), record, watermark, next);
+            }
+            onAdded.run(next);
+        });
+    }
+
+    private void recordProgress(Timer timer, @Nullable Progress progress, KeyContext<O> context) {
+        recordTimerTime(timer, context);
+        long closedTime = getCleanupWatermark(timer.timeMillis());
+        if (progress != null && closedTime > progress.closedTimeMillis) {
+            context.put(PROGRESS, new Progress(progress.lastPaneStartMillis, closedTime));
+        }
     }
 
     @Override
@@ -103,13 +154,18 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
         }
         long paneStart = Long.parseLong(timer.tag().substring(PANE_TAG_PREFIX.length()));
         long cleanupTime = getCleanupTime(windows.getLastWindow(paneStart));
+        StateFuture<Progress> storedProgress = reader.read(PROGRESS);
         return context -> {
             if (cleanupTime > timer.timeMillis()) {
                 context.setTimer(cleanupTime, timer.tag());
             } else {
-                recordTimerTime(timer, context);
+                Progress progress = storedProgress.get();
+                recordProgress(timer, progress, context);
                 context.remove(panes, paneStart);
                 context.remove(suffixes, paneStart);
+                if (progress != null && paneStart >= progress.lastPaneStartMillis) {
+                    context.remove(PROGRESS);
+                }
             }
         };
     }
@@ -131,14 +187,25 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
                 .toList();
     }
 
-    /** Fires the windows whose latest time is from {@code minTime} to {@code maxTime}. */
-    private void fireAgain(K key, long minTime, long maxTime, KeyContext<O> context) {
-        List<Supplier<OpenWindow<S>>> dueWindows = new ArrayList<>();
+    /** Returns the windows whose latest time is from {@code minTime} to {@code maxTime}. */
+    private List<Window> listWindows(long minTime, long maxTime) {
+        List<Window> selected = new ArrayList<>();
         for (long time = windows.getFirstWindow(minTime).getMaxTimeMillis();
                 time <= maxTime;
                 time += windows.slideMillis()) {
-            Window window = windows.getFirstWindow(time);
+            selected.add(windows.getFirstWindow(time));
+        }
+        return selected;
+    }
+
+    private void fireAgain(K key, List<Window> firedWindows, long reopenedTime, KeyContext<O> context) {
+        List<Supplier<OpenWindow<S>>> dueWindows = new ArrayList<>();
+        for (Window window : firedWindows) {
             StateFuture<S> formerSummary = context.read(summaries, window.startMillis());
+            if (window.getMaxTimeMillis() <= reopenedTime) {
+                dueWindows.add(() -> new OpenWindow<>(window, Objects.requireNonNull(formerSummary.get())));
+                continue;
+            }
             var entries = context.readRange(panes, selectPanes(window));
             dueWindows.add(() -> {
                 S summary = null;
@@ -172,6 +239,7 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
         private final Window window;
         private final StateFuture<S> formerSummary;
         private final StateFuture<MergedPanes<S>> stored;
+        private final StateFuture<Progress> progress;
 
         /** Two, unless the slide divides the size. */
         private final List<StateFuture<S>> enteringPanes = new ArrayList<>(2);
@@ -182,6 +250,7 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
             window = windows.getFirstWindow(timer.timeMillis());
             formerSummary = reader.read(summaries, window.startMillis());
             stored = reader.read(mergedPanes);
+            progress = reader.read(PROGRESS);
             enteringPanes.add(reader.read(panes, window.endMillis() - windows.slideMillis()));
             if (windows.sizeMillis() % windows.slideMillis() != 0) {
                 enteringPanes.add(reader.read(panes, getPaneStart(timer.timeMillis())));
@@ -191,8 +260,10 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
         @Override
         public void run(KeyContext<O> context) {
             MergedPanes<S> merged = stored.get();
-            // A later end is from before a command lowered the watermark.
-            if (merged == null
+            if (timer.timeMillis() <= progress.getOrDefault(NO_PROGRESS).closedTimeMillis) {
+                context.continueWith(PaneWindowOperator.super.processTimer(key, timer, context));
+            } else if (merged == null
+                    // A later end is from before a command lowered the watermark.
                     || merged.windowEndMillis() >= window.endMillis()
                     || merged.frontTimes().endMillis() <= window.startMillis()) {
                 buildSuffixes(context);
@@ -312,7 +383,7 @@ final class PaneWindowOperator<K, T, S, C, O> extends SlidingWindowOperator<K, T
                 setCleanupTimer(window, context);
             }
             if (hasPanes || hasFormerSummary) {
-                recordTimerTime(timer, context);
+                recordProgress(timer, progress.get(), context);
             }
         }
     }

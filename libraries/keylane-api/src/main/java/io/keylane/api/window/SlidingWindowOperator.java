@@ -99,7 +99,7 @@ sealed class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S
         };
     }
 
-    private S addRecord(Window window, @Nullable S oldSummary, T record, long watermark, KeyContext<O> context) {
+    final S addRecord(Window window, @Nullable S oldSummary, T record, long watermark, KeyContext<O> context) {
         if (window.getMaxTimeMillis() > watermark) {
             // A stored window has no timer if it fired before a command lowered the watermark.
             context.setTimer(window.getMaxTimeMillis());

@@ -239,6 +239,12 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     @Override
+    public void runDespiteDeadLetter(Runnable writes) {
+        writes.run();
+        getWriteSet().deadLetterWrites = writes;
+    }
+
+    @Override
     public void countRecord(RecordOutcome outcome) {
         getInvocation().countOutcome(Objects.requireNonNull(outcome, "outcome"));
     }

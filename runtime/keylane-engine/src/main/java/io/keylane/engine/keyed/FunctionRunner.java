@@ -143,12 +143,16 @@ final class FunctionRunner {
 
     private void emitDeadLetter(Invocation invocation, WriteSet writeSet, Exception exception) {
         Object input = writeSet.deadLetterInput;
+        Runnable writes = writeSet.deadLetterWrites;
         writeSet.clear();
         invocation.truncateOutcomes(0);
         invocation.callback = null;
         discardDeferredWork(invocation);
         if (invocation.isProcessingTimer) {
             deleteFiredTimer(invocation, context);
+        }
+        if (writes != null) {
+            writes.run();
         }
         context.emitDeadLetter(input != null ? input : invocation.readOriginalInput(), exception);
     }

@@ -65,6 +65,10 @@ final class WriteSet {
     @Nullable
     Object deadLetterInput;
 
+    /** Repeats the writes that a dead letter must not discard. */
+    @Nullable
+    Runnable deadLetterWrites;
+
     /** The result of {@link #getStateBytes} after overwritten entries were last removed. */
     private int deduplicatedBytes;
 
@@ -252,6 +256,7 @@ final class WriteSet {
 
     void clear() {
         deadLetterInput = null;
+        deadLetterWrites = null;
         if (entryChunks.size() > 1) {
             entryChunks.subList(0, entryChunks.size() - 1).clear();
             fullChunkBytes = 0;

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,6 +73,11 @@ public final class WatermarkLowering {
 
     /** Returns the ids of the states in which window operators record the time of a key's last timer. */
     public static BitSet findTimerTimeStates(List<StateSchema> schemas) {
+        return findWindowStates(schemas, Set.of("timer-time"));
+    }
+
+    /** Returns the ids of the window operators' states with one of {@code stateNames}. */
+    public static BitSet findWindowStates(List<StateSchema> schemas, Set<String> stateNames) {
         List<String> windowOperators = schemas.stream()
                 .filter(schema -> schema.mapKeyFormat().contains("window-start("))
                 .map(StateSchema::operator)
@@ -79,7 +85,7 @@ public final class WatermarkLowering {
         BitSet stateIds = new BitSet();
         for (int stateId = 0; stateId < schemas.size(); stateId++) {
             StateSchema schema = schemas.get(stateId);
-            stateIds.set(stateId, schema.state().equals("timer-time") && windowOperators.contains(schema.operator()));
+            stateIds.set(stateId, stateNames.contains(schema.state()) && windowOperators.contains(schema.operator()));
         }
         return stateIds;
     }

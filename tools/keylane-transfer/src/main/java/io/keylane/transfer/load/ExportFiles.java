@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.FileOrder;
 import io.keylane.api.connector.FileSignature;
+import io.keylane.api.window.DerivedWindowStates;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.JobWatermarks;
@@ -107,9 +108,10 @@ public final class ExportFiles implements ImportSource {
             EarlyExportGuard.checkJob(header, graph, formats, imported, options.isJobUnchanged());
         }
         watermarks = imported.getWatermarks();
-        omittedStateIds = options.maxWatermark() == null
-                ? new BitSet()
-                : WatermarkLowering.findTimerTimeStates(catalog.schemas());
+        omittedStateIds = WatermarkLowering.findWindowStates(catalog.schemas(), DerivedWindowStates.NAMES);
+        if (options.maxWatermark() != null) {
+            omittedStateIds.or(WatermarkLowering.findTimerTimeStates(catalog.schemas()));
+        }
         chunks = new LineChunks(files);
     }
 

@@ -431,6 +431,16 @@ class ExportRoundTripTest {
     }
 
     @Test
+    void omitsStatesThatDeriveFromPanes() throws IOException {
+        String pane = "{'operator':'counts','key':'a','state':'panes','map_key':'f/////////8=','value':1}";
+        writeFile("a", String.join("\n", HEADER, pane, pane.replace("'panes'", "'pane-suffixes'")));
+
+        assertThat(importAndRender(
+                        createWindowGraph(Windows.createSliding(Duration.ofSeconds(10), Duration.ofSeconds(1)))))
+                .containsExactly(pane);
+    }
+
+    @Test
     void keepsStateNamedTimerTimeOfOtherOperator() throws IOException {
         Job job = new Declarations() {
             @Override
