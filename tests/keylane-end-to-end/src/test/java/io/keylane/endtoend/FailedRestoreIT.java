@@ -1,11 +1,9 @@
 package io.keylane.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
-import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** A restore into a second cluster fails after it has blocked the original job. */
 class FailedRestoreIT extends AccountClusterFixture {
-    @KnownIssue("A discard leaves the markers in the destination, and only its own cluster knows of it.")
     @Test
-    void failsToResumeOriginalJobAfterDiscardInOtherCluster() throws IOException {
+    void resumesOriginalJobAfterFailedRestoreIsDiscarded() throws IOException {
         Path savepoint = directory.resolveSibling("savepoint");
         Path faultFile = directory.resolveSibling("fault");
         List<Path> jobArguments = List.of(directory.resolveSibling("output"), faultFile);
@@ -41,9 +38,6 @@ class FailedRestoreIT extends AccountClusterFixture {
             new LocalCluster(Installation.getCurrent(), otherDirectory).killCluster();
         }
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() ->
-                        startCluster(FailingRestoreJob.NAME, getTestClasses().toString(), jobArguments))
-                .withMessageContaining("restored from a savepoint");
+        startCluster(FailingRestoreJob.NAME, getTestClasses().toString(), jobArguments);
     }
 }

@@ -191,7 +191,7 @@ public record OutputSuccession(
     }
 
     private boolean isDiscarded(StreamProgress marker) {
-        return discardedIds.stream().anyMatch(id -> StreamProgress.toMarkerIndex(id) == marker.recordIndex());
+        return new DiscardedImports(discardedIds).lookUpMarker(destination, marker);
     }
 
     /** {@code instanceId} may come from an edited header. */

@@ -53,6 +53,7 @@ public final class Publisher {
     private final PublisherSettings settings;
     private final Listener listener;
     private final ClaimPolicy claimPolicy;
+    private final DiscardedImports discardedImports;
     private final List<Stream> streams = new ArrayList<>();
     private final List<DestinationPublisher> publishers = new ArrayList<>();
 
@@ -95,6 +96,7 @@ public final class Publisher {
         this.listener = listener;
         claimPolicy = new ClaimPolicy(
                 jobName, settings.repeatedInstanceIds(), assignment.takeover().discardedInstanceIds());
+        discardedImports = new DiscardedImports(assignment.takeover().discardedInstanceIds());
         takeoverSteps = TakeoverSequence.listSteps(assignment);
         completedEpoch = assignment.parent().epoch();
         for (int index = 0; index < destinations.size(); index++) {
@@ -214,7 +216,7 @@ public final class Publisher {
         var startMarker =
                 new StreamProgress(assignment.attempt(), completedEpoch + 1, 0, getStreamCount(assignment), tag);
         for (int streamIndex : listStreamIndexes()) {
-            StreamHandle handle = new StreamHandle(environment, streamIndex, this::reportFailure);
+            StreamHandle handle = new StreamHandle(environment, streamIndex, discardedImports, this::reportFailure);
             streams.add(new Stream(destination, tag, handle));
             if (streamIndex == workerIndex) {
                 publishers.add(new DestinationPublisher(
@@ -237,6 +239,7 @@ public final class Publisher {
                         assignment,
                         streamIndex,
                         DestinationTag.SINGLE,
+                        discardedImports,
                         pageReader,
                         settings::maxTransactionBytes,
                         (transaction, onCommitted) -> reportConflict(message),
@@ -260,6 +263,7 @@ public final class Publisher {
                         takeoverSteps.get(stepIndex),
                         handle.getStreamIndex(),
                         stream.tag,
+                        discardedImports,
                         pageReader,
                         () -> Math.min(settings.maxTransactionBytes(), handle.getMaxPublicationBytes()),
                         (transaction, onVisible) -> handle.publishTransaction(transaction, unused -> onVisible.run()),

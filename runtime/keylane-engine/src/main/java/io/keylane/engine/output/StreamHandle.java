@@ -32,6 +32,7 @@ final class StreamHandle {
 
     private final Environment environment;
     private final int streamIndex;
+    private final DiscardedImports discardedImports;
     private final EventLoop mainLoop;
     private final EventLoop blockingLoop;
     private final Consumer<Failure> onFailure;
@@ -50,7 +51,9 @@ final class StreamHandle {
     /** Keeps queued calls from a writer that has thrown. */
     private volatile boolean hasFailed;
 
-    StreamHandle(Environment environment, int streamIndex, Consumer<Failure> onFailure) {
+    StreamHandle(
+            Environment environment, int streamIndex, DiscardedImports discardedImports, Consumer<Failure> onFailure) {
+        this.discardedImports = discardedImports;
         this.environment = environment;
         this.streamIndex = streamIndex;
         this.mainLoop = environment.getMainLoop();
@@ -85,9 +88,10 @@ final class StreamHandle {
         Consumer<Destination> claim =
                 destination -> destination.claimTargets(policy.jobName(), jobInstanceId, claims -> {
                     StreamSnapshot stream = destination.inspectStream(jobInstanceId, 0);
-                    String retirement = stream == null
+                    StreamProgress progress = stream == null ? null : StreamProgress.decodeProgress(stream.progress());
+                    String retirement = progress == null || discardedImports.lookUpMarker(destination, progress)
                             ? null
-                            : findRetirement.apply(StreamProgress.decodeProgress(stream.progress()));
+                            : findRetirement.apply(progress);
                     if (retirement != null) {
                         throw new ConnectorException(retirement);
                     }
@@ -119,6 +123,7 @@ final class StreamHandle {
                         getWriter().discardProgress();
                         return Optional.empty();
                     }
+                    progress.ifPresent(stored -> discardedImports.lookUpMarker(destination, stored));
                     return progress;
                 },
                 onRead);

@@ -33,6 +33,7 @@ final class StreamTakeover {
     /** The destination's tag in the new attempt. */
     private final DestinationTag tag;
 
+    private final DiscardedImports discardedImports;
     private final PageReader pageReader;
     private final LongSupplier maxTransactionBytes;
     private final BiConsumer<Transaction, Runnable> publisher;
@@ -46,6 +47,7 @@ final class StreamTakeover {
             ControlMessage.Assignment assignment,
             int streamIndex,
             DestinationTag tag,
+            DiscardedImports discardedImports,
             PageReader pageReader,
             LongSupplier maxTransactionBytes,
             BiConsumer<Transaction, Runnable> publisher,
@@ -54,6 +56,7 @@ final class StreamTakeover {
         this.parent = assignment.getStreamParent(streamIndex);
         this.streamIndex = streamIndex;
         this.tag = tag;
+        this.discardedImports = discardedImports;
         this.pageReader = pageReader;
         this.maxTransactionBytes = maxTransactionBytes;
         this.publisher = publisher;
@@ -119,9 +122,7 @@ final class StreamTakeover {
     }
 
     private boolean isMarkerOfDiscardedRestore(StreamProgress progress) {
-        return progress.attempt() >= StreamProgress.RESERVED_ATTEMPT
-                && assignment.takeover().discardedInstanceIds().stream()
-                        .anyMatch(id -> StreamProgress.toMarkerIndex(id) == progress.recordIndex());
+        return discardedImports.containsMarker(progress);
     }
 
     /**
@@ -147,7 +148,7 @@ final class StreamTakeover {
         if (progress != null && progress.attempt() >= StreamProgress.RESERVED_ATTEMPT) {
             return ("Output stream %d is ahead of attempt=%d, because a job that was imported or restored from a savepoint has continued"
                             + " it. This job would repeat that job's output. If that restore has failed, repeat it."
-                            + " If it was a restore into this cluster, you can instead discard it and restart a worker.")
+                            + " Or run 'keylane state discard-import' on its cluster, and restart a worker.")
                     .formatted(streamIndex, assignment.attempt());
         }
         if (progress != null && (progress.attempt() >= assignment.attempt() || isBeyondParent(progress))) {
@@ -175,7 +176,8 @@ final class StreamTakeover {
         if (shards.length > 0 && (progress == null || progress.attempt() < getFirstAttempt())) {
             return ("Output stream %d has no progress record of attempt=%d, which completed checkpoint %s. The record"
                             + " was deleted or the job has another destination, so output could be lost or repeated."
-                            + " To add a destination, restore a savepoint of the stopped job with --replace.")
+                            + " To add a destination, take a savepoint with --stop, end the workers, restore it with --replace,"
+                            + " and then start the new version.")
                     .formatted(streamIndex, parent.attempt(), parent);
         }
         if (progress != null

@@ -12,12 +12,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A destination of UTF-8 records, in which opening a stream fences its earlier writers. */
 public final class FakeDestination implements Destination {
+    /** An instance that shares no stream. */
+    static final String UNSTARTED_ID = new UUID(0, 9).toString();
+
     final Map<Integer, byte[]> progressByStream = new HashMap<>();
     final List<String> calls = new ArrayList<>();
     public final Set<Integer> deferredStreams = new HashSet<>();
@@ -107,6 +111,9 @@ public final class FakeDestination implements Destination {
 
     /** All jobs share their streams, but the record of a continuation is separate. */
     private static int toStreamIndex(String jobInstanceId, int index) {
+        if (jobInstanceId.endsWith("-discarded") || jobInstanceId.equals(UNSTARTED_ID)) {
+            return -3 - (jobInstanceId.hashCode() & 0xffff);
+        }
         return jobInstanceId.endsWith("-continued") ? -1 : jobInstanceId.endsWith("-replaced") ? -2 : index;
     }
 

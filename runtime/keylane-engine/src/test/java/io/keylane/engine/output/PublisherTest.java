@@ -260,6 +260,26 @@ class PublisherTest {
     }
 
     @Test
+    void continuesAfterOtherClusterHasRecordedDiscardOfItsRestore() {
+        Publisher publisher = startFirstAttempt().get(0);
+        addEpoch(publisher, 0, 1, 1, 0);
+        publisher.completeCheckpoint(1);
+        cluster.runFor(SETTLE_TIME);
+        var succession = new OutputSuccession(destination, "instance", new CheckpointId(1, 1), STREAM_COUNT);
+        String laterRestoreId = new UUID(0, 2).toString();
+        assertThat(succession.findRepeatedOutput(FakeDestination.UNSTARTED_ID, true))
+                .isNull();
+        assertThat(succession.findRepeatedOutput(laterRestoreId, false)).contains("already continued");
+
+        DiscardedImports.recordDiscard(destination, FakeDestination.UNSTARTED_ID);
+
+        assertThat(succession.findRepeatedOutput(laterRestoreId, false)).isNull();
+        assertThat(startSingleWorker(2, new CheckpointId(1, 1)).isTakeoverComplete())
+                .isTrue();
+        assertThat(destination.getAllRecords()).containsExactly("1/0/0");
+    }
+
+    @Test
     void startsAfterRestoreOfItsFirstSavepointWasDiscarded() {
         var imported = new CheckpointId(1, 1);
         String restoreId = new UUID(0, 1).toString();

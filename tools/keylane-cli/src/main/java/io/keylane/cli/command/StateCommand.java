@@ -149,9 +149,12 @@ public final class StateCommand {
     }
 
     @Command(name = "discard-import", description = "Deletes what an unfinished import or restore has loaded.")
-    void discardImport(@Mixin ClusterTarget target) throws IOException {
-        target.runOperation(client -> System.out.println(
-                client.discardImport() ? "The import is discarded." : "The job has no unfinished import."));
+    void discardImport(@Mixin ClusterTarget target, @Mixin ClassPathOption classPath) throws IOException {
+        target.runOperation(client -> {
+            System.out.println(
+                    client.discardImport() ? "The import is discarded." : "The job has no unfinished import.");
+            StateLoads.recordDiscards(target, classPath.classPaths);
+        });
     }
 
     static Instant parseTime(String time) {

@@ -2,6 +2,10 @@ package io.keylane.cli.command;
 
 import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
+import io.keylane.engine.keyed.RedactedException;
+import io.keylane.engine.output.DiscardedImports;
+import io.keylane.engine.worker.PreparedJob;
+import io.keylane.node.StartupException;
 import io.keylane.transfer.load.ExportFiles;
 import io.keylane.transfer.load.ImportGuard;
 import io.keylane.transfer.load.OutputGuard;
@@ -42,5 +46,23 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
         System.out.printf(
                 "Restored job %s from checkpoint %s of %s.%n",
                 jobName, manifest.checkpoint(), Instant.ofEpochMilli(manifest.creationEpochMillis()));
+    }
+
+    /** Unblocks a job of another cluster that a discarded import had blocked. The discard itself needs neither classes nor connectors. */
+    static void recordDiscards(ClusterTarget target, List<String> classPaths) {
+        try {
+            JobGraph graph = target.loadJob(classPaths);
+            for (String instanceId : target.createClient().describeOutput().discardedInstanceIds()) {
+                PreparedJob.openSinks(graph);
+                graph.getDestinations().forEach(destination -> DiscardedImports.recordDiscard(destination, instanceId));
+            }
+        } catch (RuntimeException exception) {
+            System.err.printf(
+                    "The discard is not recorded in the job's destinations: %s. If the import has blocked a job of another cluster,"
+                            + " correct that and repeat the command.%n",
+                    exception instanceof StartupException
+                            ? exception.getMessage()
+                            : RedactedException.describeConnectorFailure(exception));
+        }
     }
 }

@@ -1,11 +1,12 @@
 package io.keylane.transfer.load;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.TargetClaim;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.output.ClaimPolicy;
+import io.keylane.engine.output.DiscardedImports;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -31,21 +32,37 @@ public record ClaimGuard(
         OutputResponse job = replacedJob.get();
         var policy = new ClaimPolicy(
                 jobName, List.of(instanceId, job.instanceId(), predecessorId), job.discardedInstanceIds());
-        Consumer<List<TargetClaim>> checkClaims = claims -> {
-            String conflict = repeatsOutput ? null : policy.findConflict(claims);
-            if (conflict != null) {
-                throw OutputGuard.createRefusal(conflict);
-            }
-        };
+        Runnable checkAllClaims = () -> graph.getDestinations()
+                .forEach(destination -> checkClaims(policy, destination, destination.listClaims(jobName)));
         if (isFinal) {
             // The final check of progressGuard blocks the predecessor, so a refusal must precede it.
-            graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
+            checkAllClaims.run();
             progressGuard.checkOutput(instanceId, true);
-            ClaimPolicy.sortDestinations(graph.getDestinations())
-                    .forEach(destination -> destination.claimTargets(jobName, instanceId, checkClaims));
+            for (Destination destination : ClaimPolicy.sortDestinations(graph.getDestinations())) {
+                destination.claimTargets(jobName, instanceId, claims -> checkClaims(policy, destination, claims));
+            }
         } else {
             progressGuard.checkOutput(instanceId, false);
-            graph.getDestinations().forEach(destination -> checkClaims.accept(destination.listClaims(jobName)));
+            checkAllClaims.run();
         }
+    }
+
+    private void checkClaims(ClaimPolicy policy, Destination destination, List<TargetClaim> claims) {
+        String conflict = repeatsOutput ? null : policy.findConflict(claims);
+        if (conflict == null) {
+            return;
+        }
+        List<String> discardedIds = policy.listConflictingIds(claims).stream()
+                .filter(id -> DiscardedImports.isRecorded(destination, id))
+                .toList();
+        if (discardedIds.isEmpty()) {
+            throw OutputGuard.createRefusal(conflict);
+        }
+        checkClaims(
+                policy,
+                destination,
+                claims.stream()
+                        .filter(claim -> !discardedIds.contains(claim.jobInstanceId()))
+                        .toList());
     }
 }

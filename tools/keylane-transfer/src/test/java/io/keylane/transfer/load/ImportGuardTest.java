@@ -19,6 +19,7 @@ import io.keylane.api.connector.TargetClaim;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.OutputResponse;
 import io.keylane.engine.output.DestinationTag;
+import io.keylane.engine.output.DiscardedImports;
 import io.keylane.engine.output.OutputSuccession;
 import io.keylane.engine.output.StreamProgress;
 import io.keylane.protocol.CheckpointId;
@@ -360,6 +361,20 @@ class ImportGuardTest {
                 .hasMessageContainingAll("unrelated", "topic 'output'", "--repeat-output");
         assertThat(job.progress).containsOnly(Map.entry("original/0", progress));
         assertThat(findRefusal(OutputResponse.NO_JOB, header, true)).isNull();
+    }
+
+    @ParameterizedTest(name = "hasRun={0}")
+    @ValueSource(booleans = {false, true})
+    void ignoresClaimOfDiscardedImportUnlessItHasRun(boolean hasRun) {
+        String discardedId = new UUID(0, 5).toString();
+        job.claimTargets("job", discardedId, claims -> {});
+        if (hasRun) {
+            job.progress.put(discardedId + "/0", new StreamProgress(1, 1, 0).encodeProgress());
+        }
+
+        DiscardedImports.recordDiscard(job, discardedId);
+
+        assertThat(findRefusal(OutputResponse.NO_JOB, OFFSETS, false) != null).isEqualTo(hasRun);
     }
 
     private String findRestoreConflict(long savepointEpoch, long successorId, boolean isFinal, long... discardedIds) {
