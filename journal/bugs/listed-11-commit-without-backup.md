@@ -7,7 +7,7 @@ assumptions in 0.4.0, with four expected failures in `CoordinatorLossScenarioTes
 |---|---|---|---|
 | listed-11 | Checkpoints that `status` had shown, and whose output was published, were gone, and the job failed. | After 3 s without an acknowledgment of its backup, the leader announced commits anyway. | Nothing is announced before a storage node has synced it. After 1 s the backup is sent again, and to all storage nodes. |
 | control-2 | A new leader's `status` showed a checkpoint that was then lost. | That route never waited, because clients find the leader through it. | It waits up to 0.5 s, and otherwise shows the checkpoint before the last. No checkpoint is proposed while the job lacks a backup, so that one has one. |
-| control-2 | A confirmed second stop was lost, and a waiting worker resumed the job. | It did not change the backup's position, so nothing waited for it or restored it. | The job counts its stops, and the position includes the count. |
+| control-2 | A confirmed second stop was lost, and a waiting worker resumed the job. | It did not change the backup's position, so nothing waited for it or restored it. | The job counts such stops, and the position includes the count. |
 | trace-3 | The list of checkpoints was empty. | A backup had only the job. | It has the list too, and the commands after it extend the list. |
 
 **Rejected:** holding the commit itself until its acknowledgment. Commands apply in order, and a later one may be the only way out:
@@ -17,6 +17,9 @@ If every storage node reports a failed disk, a job's deletion is sent without a 
 
 **A wrong guess.** With the list in each backup, the coordinators' tests took over ten minutes: their storage nodes never report a
 backup, and got a whole one for each report. The backoff of overload-2 ended that.
+
+The first version counted each stop when it was applied. A coordinator that replayed a stop of 0.4.0 would then have had another count than one
+whose snapshot included it, so the command now carries the count.
 
 **Tests.** The four expected failures are regular tests of `CoordinatorLossScenarioTest` now, with longer outages and older lists.
 `announcesNothingDuringLongOutageOfBackupsAndThenContinues` and `JobBackupTest` are new.

@@ -17,3 +17,5 @@
 
 **Cost.** After an election, a worker with over 4,096 positions in its open acknowledgments takes one heartbeat per 4,096 to repeat
 them. Each checkpoint still costs the coordinators time in proportion to the files.
+
+**Result.** On four cores of an overloaded machine, the job finished in 87 s without an `OutOfMemoryError`, but still with 5 elections (one run).

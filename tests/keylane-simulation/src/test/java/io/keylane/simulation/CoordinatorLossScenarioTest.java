@@ -195,6 +195,7 @@ final class CoordinatorLossScenarioTest {
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
         cluster.runUntil(cluster.getLeader().stopJob(null)::isDone);
+        assertThat(cluster.getJobRecord().storedLifecycle().stopRenewalCount()).isZero();
 
         cluster.loseCoordinatorEntries(1);
         assertThat(cluster.getJobRecord().lifecycle().isActive()).isTrue();

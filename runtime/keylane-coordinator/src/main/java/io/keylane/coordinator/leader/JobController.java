@@ -415,7 +415,7 @@ final class JobController {
         Lifecycle renewed = new Lifecycle.StoppedByRequest(scheduler
                 .listFormerWorkers(job)
                 .addIncarnations(job.lifecycle().formerWorkers().incarnations()));
-        return new HaltJob(renewed, List.of(), job.recoveryPoint().streams());
+        return HaltJob.renewStop(job, renewed);
     }
 
     private @Nullable Change planDeletion() {

@@ -254,6 +254,15 @@ public sealed interface Change {
             this(StoredLifecycle.encodeLifecycle(lifecycle), declined, streams);
         }
 
+        /** The command carries the count, so that a replay of an earlier release's stops agrees with its snapshots. */
+        public static HaltJob renewStop(JobRecord job, Lifecycle renewed) {
+            int renewalCount = job.storedLifecycle().stopRenewalCount() + 1;
+            return new HaltJob(
+                    StoredLifecycle.encodeLifecycle(renewed, 0, renewalCount),
+                    List.of(),
+                    job.recoveryPoint().streams());
+        }
+
         public Lifecycle lifecycle() {
             return storedLifecycle.decodeLifecycle();
         }

@@ -27,7 +27,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     private long decidedEpoch;
     private Lifecycle lifecycle;
     private int replayFailureCount;
-    private int stopCount;
+    private int stopRenewalCount;
     private List<SkippedRecord> skippedRecords;
     private List<StateSchema> importSchemas;
 
@@ -43,7 +43,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         decidedEpoch = job.decidedEpoch();
         lifecycle = job.lifecycle();
         replayFailureCount = job.isReplaying() ? job.storedLifecycle().replayFailureCount() : 0;
-        stopCount = job.storedLifecycle().stopCount();
+        stopRenewalCount = job.storedLifecycle().stopRenewalCount();
         skippedRecords = job.skippedRecords();
         importSchemas = job.importSchemas();
     }
@@ -61,7 +61,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
                 attempt,
                 recoveryPoint,
                 decidedEpoch,
-                StoredLifecycle.encodeLifecycle(lifecycle, replayFailureCount, stopCount),
+                StoredLifecycle.encodeLifecycle(lifecycle, replayFailureCount, stopRenewalCount),
                 List.copyOf(pins),
                 skippedRecords,
                 job.isImported(),
@@ -129,7 +129,7 @@ final class JobUpdater implements Change.JobUpdate.Handler {
         lifecycle = halt.lifecycle();
         decidedEpoch += halt.declined().size();
         if (lifecycle instanceof Lifecycle.Stopped) {
-            stopCount++;
+            stopRenewalCount = Math.max(stopRenewalCount, halt.storedLifecycle().stopRenewalCount());
             recoveryPoint = recoveryPoint.withAllOutputPublished(halt.streams());
         } else if (job.isReplaying()
                 && lifecycle instanceof Lifecycle.BackingOff backoff

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The stored form of a {@link Lifecycle}. Earlier releases also filled the fields that a phase does not use.
  *
  * @param replayFailureCount how often a record has failed the pending replay of the exchange log
- * @param stopCount how many commands have stopped the job, or renewed its stop
+ * @param stopRenewalCount how often a stop of the stopped job has added former workers
  */
 public record StoredLifecycle(
         Phase phase,
@@ -17,7 +17,7 @@ public record StoredLifecycle(
         long[] knownIncarnations,
         boolean ignoresFormerWorkers,
         int replayFailureCount,
-        int stopCount) {
+        int stopRenewalCount) {
     /** The ordinals are stored. */
     public enum Phase {
         ACTIVE,
@@ -31,7 +31,7 @@ public record StoredLifecycle(
         return encodeLifecycle(lifecycle, 0, 0);
     }
 
-    static StoredLifecycle encodeLifecycle(Lifecycle lifecycle, int replayFailureCount, int stopCount) {
+    static StoredLifecycle encodeLifecycle(Lifecycle lifecycle, int replayFailureCount, int stopRenewalCount) {
         Phase phase = lifecycle.accept(new Lifecycle.Visitor<Phase>() {
             @Override
             public Phase visitActive(Lifecycle.Active state) {
@@ -66,7 +66,7 @@ public record StoredLifecycle(
                 workers.incarnations(),
                 workers.includesAllAssigned(),
                 replayFailureCount,
-                stopCount);
+                stopRenewalCount);
     }
 
     Lifecycle decodeLifecycle() {

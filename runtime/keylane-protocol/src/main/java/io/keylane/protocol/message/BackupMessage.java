@@ -19,7 +19,7 @@ public sealed interface BackupMessage extends Message {
      *
      * @param isHalted whether the job has stopped or failed, which only a new attempt ends; it orders otherwise equal positions
      * @param epochOffset orders the checkpoints that have the same {@code completed}
-     * @param stopCount orders the positions of a halted job
+     * @param stopRenewalCount orders the positions of a halted job
      */
     record BackupPosition(
             int jobId,
@@ -29,7 +29,7 @@ public sealed interface BackupMessage extends Message {
             int placementVersion,
             boolean isHalted,
             long epochOffset,
-            int stopCount) {
+            int stopRenewalCount) {
         public BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
             this(jobId, revision, attempt, completed, placementVersion, false, 0, 0);
         }
@@ -44,7 +44,7 @@ public sealed interface BackupMessage extends Message {
         }
 
         private boolean includesHalt(BackupPosition other) {
-            return !other.isHalted || (isHalted && stopCount >= other.stopCount);
+            return !other.isHalted || (isHalted && stopRenewalCount >= other.stopRenewalCount);
         }
 
         private boolean includesProgress(BackupPosition other) {

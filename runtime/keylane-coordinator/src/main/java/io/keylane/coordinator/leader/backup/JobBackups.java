@@ -267,7 +267,7 @@ public final class JobBackups {
                 job.placement().version(),
                 job.lifecycle().needsNewWorker() || job.lifecycle() instanceof Lifecycle.LogLost,
                 job.recoveryPoint().epochOffset(),
-                job.storedLifecycle().stopCount());
+                job.storedLifecycle().stopRenewalCount());
     }
 
     private static List<String> listHolders(JobRecord job) {
