@@ -34,6 +34,7 @@ final class BacklogSpooler implements AutoCloseable {
     private final RecordSpool spool;
     private final RetentionMonitor retention;
     private final IntToLongFunction getOutputOffset;
+    private final IntToLongFunction getRequiredEndOffset;
     private final ReaderAlignment alignment;
     private final Runnable wakeUp;
 
@@ -53,11 +54,13 @@ final class BacklogSpooler implements AutoCloseable {
             int partitionCount,
             RecordSpool spool,
             IntToLongFunction getOutputOffset,
+            IntToLongFunction getRequiredEndOffset,
             ReaderAlignment alignment,
             Runnable wakeUp) {
         this.topic = topic;
         this.spool = spool;
         this.getOutputOffset = getOutputOffset;
+        this.getRequiredEndOffset = getRequiredEndOffset;
         this.alignment = alignment;
         this.wakeUp = wakeUp;
         retention = new RetentionMonitor(topic, partitionCount, wakeUp);
@@ -114,7 +117,8 @@ final class BacklogSpooler implements AutoCloseable {
 
     private boolean isExpiring(int partition) {
         long offset = Math.max(nextOffsets[partition], getOutputOffset.applyAsLong(partition));
-        return retention.isExpiring(partition, offset, maxTimestamps[partition]);
+        return offset < getRequiredEndOffset.applyAsLong(partition)
+                && retention.isExpiring(partition, offset, maxTimestamps[partition]);
     }
 
     private void openReaderIfExpiring() {

@@ -103,6 +103,8 @@ final class BoundaryLog {
         for (; ; retries.waitBeforeRetry()) {
             Entries entries = readEntries(partitionCount);
             entries.proposed.keySet().removeAll(entries.confirmed.keySet());
+            // A command confirms only the count that the topic has.
+            entries.proposed.keySet().removeIf(count -> count < partitionCount);
             // Producers resume after the confirmation, so only a read after their records shows that there is none.
             if (passedProposals.containsAll(entries.proposed.values())) {
                 return List.copyOf(entries.confirmed.values());

@@ -94,6 +94,11 @@ final class FetchQueue implements FetchTarget {
     }
 
     @Override
+    public long getRequiredEndOffset(int partition) {
+        return getQueue(partition).requiredEndOffset;
+    }
+
+    @Override
     public @Nullable RecordSpool findSpool() {
         return spool;
     }
@@ -142,6 +147,11 @@ final class FetchQueue implements FetchTarget {
 
     PartitionQueue getQueue(int partition) {
         return Objects.requireNonNull(queuesByPartition.get(partition));
+    }
+
+    /** Returns the offset of the next boundary or of the partition's end, whichever is lower. */
+    long getOffsetLimit(int partition) {
+        return Math.min(alignment.getOffsetLimit(partition), getRequiredEndOffset(partition));
     }
 
     boolean isEmpty() {

@@ -10,11 +10,15 @@ import java.util.Properties;
 
 /** The connection settings that the sources and sinks of one Kafka cluster share. Building one does no I/O. */
 public final class KafkaCluster {
+    static final String DEFAULT_PROGRESS_TOPIC = "keylane-progress";
+
     private final ClientProperties properties;
+    private final String progressTopic;
     private final KafkaDestination destination;
 
     private KafkaCluster(Builder builder) {
         properties = new ClientProperties(builder.bootstrapServers, Map.copyOf(builder.properties));
+        progressTopic = builder.progressTopic;
         destination = new KafkaDestination(properties, builder.progressTopic, builder.allowsUnsafeTopics);
     }
 
@@ -26,6 +30,10 @@ public final class KafkaCluster {
         return properties;
     }
 
+    String getProgressTopic() {
+        return progressTopic;
+    }
+
     KafkaDestination getDestination() {
         return destination;
     }
@@ -34,7 +42,7 @@ public final class KafkaCluster {
     public static final class Builder {
         private final String bootstrapServers;
         private final Map<String, String> properties = new HashMap<>();
-        private String progressTopic = "keylane-progress";
+        private String progressTopic = DEFAULT_PROGRESS_TOPIC;
         private boolean allowsUnsafeTopics;
 
         private Builder(String bootstrapServers) {

@@ -48,7 +48,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         queue = new FetchQueue(partitions, alignment, wakeUp);
         for (PartitionOffset start : partitions) {
             var reader = new PartitionReader(
-                    queue.getQueue(start.partition()), start, alignment.getOffsetLimit(start.partition()));
+                    queue.getQueue(start.partition()), start, queue.getOffsetLimit(start.partition()));
             readersByPartition.put(start.partition(), reader);
             readOrder.add(reader);
         }

@@ -328,10 +328,11 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public SourceReader<ConsumerRecord<byte[], byte[]>> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
-        var reader = openUnboundedReader(partitions, wakeUp);
-        return endOffsets == null
-                ? reader
-                : new BoundedReader<>(reader, partitions, endOffsets, reader instanceof MergingReader, wakeUp);
+        List<PartitionOffset> starts = partitions.stream()
+                .map(start -> start.limitEndOffset(getEndOffset(start.partition())))
+                .toList();
+        var reader = openUnboundedReader(starts, wakeUp);
+        return endOffsets == null ? reader : new BoundedReader<>(reader, starts, wakeUp);
     }
 
     private SourceReader<ConsumerRecord<byte[], byte[]>> openUnboundedReader(

@@ -22,13 +22,17 @@ public final class KafkaTopics {
     /**
      * Returns the topics whose whole name matches {@code pattern}, ascending. The first call of a process asks Kafka and blocks; later
      * calls use that answer. A topic that is created or deleted afterwards changes the job's graph, like an upgrade.
+     * It omits the boundaries' topic, the default progress topic and that of {@code cluster}.
      *
      * @throws ConnectorException if no topic matches
      */
     public static List<String> findTopics(KafkaCluster cluster, Pattern pattern) {
+        List<String> ownTopics =
+                List.of(BoundaryLog.LOG_TOPIC, KafkaCluster.DEFAULT_PROGRESS_TOPIC, cluster.getProgressTopic());
         List<String> topics =
                 TOPICS_BY_CLUSTER.computeIfAbsent(cluster.getProperties(), KafkaTopics::listTopics).stream()
                         .filter(pattern.asMatchPredicate())
+                        .filter(topic -> !ownTopics.contains(topic))
                         .toList();
         if (topics.isEmpty()) {
             throw new ConnectorException(
@@ -60,9 +64,6 @@ public final class KafkaTopics {
 
     private static List<String> listTopics(ClientProperties properties) {
         return SharedClients.forProperties(properties)
-                .runRequests("list the topics", retries -> new ClusterAdmin(retries).listTopics())
-                .stream()
-                .filter(topic -> !topic.equals(BoundaryLog.LOG_TOPIC))
-                .toList();
+                .runRequests("list the topics", retries -> new ClusterAdmin(retries).listTopics());
     }
 }

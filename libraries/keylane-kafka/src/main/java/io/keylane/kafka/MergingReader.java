@@ -117,16 +117,15 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         this.alignment = alignment;
         this.wakeUp = wakeUp;
         spool = new RecordSpool(temporaryDirectory);
-        queue = new FetchQueue(partitions, alignment, spool, wakeUp);
-        if (partitions.size() != queue.getReadPartitionCount()) {
-            throw new IllegalStateException("The merging reader of topic '%s' has %d partitions, expected %d"
-                    .formatted(topic.name(), partitions.size(), queue.getReadPartitionCount()));
-        }
-        inputs = partitions.stream()
-                .sorted(Comparator.comparingInt(PartitionOffset::partition))
-                .map(start -> new PartitionInput(start, bufferBytes / partitions.size()))
-                .toList();
         List<Integer> counts = alignment.getPartitionCounts();
+        // A partition that has ended takes part without input.
+        PartitionOffset[] starts = new PartitionOffset[counts.get(counts.size() - 1)];
+        Arrays.setAll(starts, partition -> new PartitionOffset(partition, topic.id(), 0).limitEndOffset(0));
+        partitions.forEach(start -> starts[start.partition()] = start);
+        queue = new FetchQueue(List.of(starts), alignment, spool, wakeUp);
+        inputs = Arrays.stream(starts)
+                .map(start -> new PartitionInput(start, bufferBytes / starts.length))
+                .toList();
         merger = new RecordMerger(
                 inputs.stream().mapToLong(input -> input.closedOffset).toArray(),
                 counts.subList(0, counts.size() - 1),
@@ -134,7 +133,13 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                 2 * bufferBytes,
                 temporaryDirectory);
         spooler = new BacklogSpooler(
-                topic, inputs.size(), spool, partition -> inputs.get(partition).outputOffset, alignment, wakeUp);
+                topic,
+                inputs.size(),
+                spool,
+                partition -> inputs.get(partition).outputOffset,
+                queue::getRequiredEndOffset,
+                alignment,
+                wakeUp);
         MergeProgress progress = alignment.getMergeProgress();
         additionMillis = BrokerClient.getMonotonicMillis() - progress.elapsedMillis();
         switchEndMillis = additionMillis + switchTimeoutMillis;
@@ -148,7 +153,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         }
         updateFetchLimits();
         fetcher = Fetcher.addReader(topic, partitions, queue);
-        fetcher.startSampling(queue, partitions.size(), this);
+        fetcher.startSampling(queue, inputs.size(), this);
         OPEN_COUNT.incrementAndGet();
     }
 
@@ -352,11 +357,10 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
         return hasResumedFetch;
     }
 
-    /** The merger takes only records that a sample covers, so it stops at the next boundary. */
+    /** The merger takes only records that a sample covers, so it stops at the next boundary or the end. */
     private void queueSample(long startMillis, long[] endOffsets) {
         long[] limitedOffsets = new long[endOffsets.length];
-        Arrays.setAll(
-                limitedOffsets, partition -> Math.min(endOffsets[partition], alignment.getOffsetLimit(partition)));
+        Arrays.setAll(limitedOffsets, partition -> Math.min(endOffsets[partition], queue.getOffsetLimit(partition)));
         sampleCount.incrementAndGet();
         newSamples.add(new Sample(startMillis, System.currentTimeMillis(), limitedOffsets));
     }
@@ -460,7 +464,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
                     closedOffset = buffer.getDecodedOffset();
                     closedGeneration = buffer.getDecodedLeaderEpoch() + 1;
                     merger.advanceOffset(partition, closedOffset);
-                } else if (record.offset() >= alignment.getOffsetLimit(partition)) {
+                } else if (record.offset() >= queue.getOffsetLimit(partition)) {
                     // The offsets just before a boundary may have only markers and aborted records.
                     closedOffset = record.offset();
                     closedGeneration = record.leaderEpoch().orElse(-1) + 1;

@@ -13,10 +13,13 @@ final class PartitionQueue {
     private static final long CONFIRMATION_VALIDITY_MILLIS = 2000;
 
     final int partition;
+    /** The reader needs no record from this offset on. */
+    final long requiredEndOffset;
+
     final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
     final AtomicLong responseCount = new AtomicLong();
 
-    /** Whether the reader has reached the next boundary, so that it needs no further record. */
+    /** Whether the reader has reached the next boundary or its end, so that it needs no further record. */
     volatile boolean isAtOffsetLimit;
 
     /** The size of the next fetch, which only a merging reader sets. */
@@ -27,6 +30,7 @@ final class PartitionQueue {
 
     PartitionQueue(PartitionOffset start) {
         partition = start.partition();
+        requiredEndOffset = start.getEndOffset();
     }
 
     int getFetchLimitBytes() {

@@ -13,8 +13,11 @@ import org.junit.jupiter.api.Test;
 class KafkaTopicsTest extends BrokerFixture {
     @Test
     void readsEachTopicThatMatchesAtFirstCall() {
+        cluster = createClusterBuilder(broker.getAddress())
+                .setProgressTopic("payments-progress")
+                .build();
         Pattern pattern = Pattern.compile("payments-[a-z]+");
-        List.of("payments-us", "payments-eu", "payments-asia", "payments-eu-2", "old-payments-eu")
+        List.of("payments-us", "payments-eu", "payments-asia", "payments-progress", "payments-eu-2", "old-payments-eu")
                 .forEach(name -> broker.createTopic(name, Map.of()));
         KafkaSource.builder(cluster, "old-payments-eu").build().discoverPartitions();
         JobGraph graph = new JobGraph();

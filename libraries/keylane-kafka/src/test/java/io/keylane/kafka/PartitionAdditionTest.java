@@ -135,6 +135,16 @@ class PartitionAdditionTest extends BrokerFixture {
     }
 
     @Test
+    void ignoresProposalThatLaterAdditionHasSuperseded() {
+        proposeBoundary(3);
+        PartitionBoundary boundary = addPartitions(4);
+
+        awaitBoundariesBriefly(4);
+
+        assertThat(discoverBoundaries(4)).containsExactly(boundary);
+    }
+
+    @Test
     void refusesCountThatAddsNoPartition() {
         assertThatThrownBy(() -> addPartitions(1)).hasMessageContaining("cannot reduce");
         assertThatThrownBy(() -> addPartitions(2)).hasMessageContaining("already has partitionCount=2");

@@ -29,6 +29,8 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     boolean isBounded;
     final List<Integer> endedPartitions = new ArrayList<>();
 
+    final List<Integer> pausedPartitions = new ArrayList<>();
+
     /** The output is full once {@code records} has this size. */
     int fullRecordCount = Integer.MAX_VALUE;
 
@@ -108,6 +110,11 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
 
     private static String decodeValue(ConsumerRecord<byte[], byte[]> record) {
         return record.value() == null ? null : new String(record.value(), StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public boolean isPaused(int partition) {
+        return pausedPartitions.contains(partition);
     }
 
     @Override

@@ -60,6 +60,10 @@ public final class JobHarness {
         connectors.getSource(sourceName).appendRecords(partition, records);
     }
 
+    void skipRecord(String sourceName, int partition, long offset) {
+        cluster.skipRecord(sourceName, partition, offset);
+    }
+
     /** Like {@link #updateBroadcast(String, long, Map)} with one entry. A null {@code value} removes {@code key}. */
     public void updateBroadcast(String stateName, long activationTimeMillis, Object key, @Nullable Object value) {
         updateBroadcast(stateName, activationTimeMillis, Collections.singletonMap(key, value));

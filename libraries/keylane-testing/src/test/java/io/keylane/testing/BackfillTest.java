@@ -147,6 +147,24 @@ class BackfillTest {
     }
 
     @Test
+    void omitsRecordThatLiveSourceHasSkipped() {
+        JobHarness harness = JobHarness.builder(createOldJob())
+                .setPartitionCount(PARTITION_COUNT)
+                .start();
+        harness.runUntilIdle();
+        harness.skipRecord("payments", 0, 1);
+        harness.addRecords("payments", new Payment(0, "card", 0, 1), new Payment(1, "card", 1, 10));
+
+        harness.upgradeJob(createNewJob(List.of(0L, 0L), 10, false));
+        harness.endSource("new-history");
+        harness.runUntilIdle();
+        harness.addRecords("payments", new Payment(2, "card", 2, 100));
+
+        assertThat(harness.getOutput(Row.class))
+                .contains(new Row("old", 2, true, 2, 101), new Row("new", 2, true, 2, 101));
+    }
+
+    @Test
     void firesTimersWhileHistoryIsUnread() {
         JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
                     DataStream<Payment> payments = readPayments(graph);

@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Ends each partition before its end offset, and discards the later records. */
+/** Ends each partition before its {@link PartitionOffset#getEndOffset}, and discards the later records. */
 public final class BoundedReader<T> extends ForwardingReader<T> {
     private final SourceReader<T> reader;
-    private final boolean endsTogether;
+
     private final Runnable wakeUp;
 
     /** The end offsets of the partitions that have not reached them. */
@@ -17,19 +17,13 @@ public final class BoundedReader<T> extends ForwardingReader<T> {
     private final List<Integer> unreportedPartitions = new ArrayList<>();
     private int emittedCount;
 
-    /** {@code endsTogether} keeps all partitions open until the last has ended, since a merge cannot resume with only some. */
-    public BoundedReader(
-            SourceReader<T> reader,
-            List<PartitionOffset> starts,
-            Map<Integer, Long> endOffsets,
-            boolean endsTogether,
-            Runnable wakeUp) {
+    public BoundedReader(SourceReader<T> reader, List<PartitionOffset> starts, Runnable wakeUp) {
         super(reader);
         this.reader = reader;
-        this.endsTogether = endsTogether;
+
         this.wakeUp = wakeUp;
         for (PartitionOffset start : starts) {
-            remainingEnds.put(start.partition(), endOffsets.getOrDefault(start.partition(), 0L));
+            remainingEnds.put(start.partition(), start.getEndOffset());
             checkEnd(start.partition(), start.offset());
         }
     }
@@ -44,10 +38,8 @@ public final class BoundedReader<T> extends ForwardingReader<T> {
             // All records were discarded, and the reader sends no wake-up for those that follow them.
             wakeUp.run();
         }
-        if (!endsTogether || remainingEnds.isEmpty()) {
-            unreportedPartitions.forEach(output::endPartition);
-            unreportedPartitions.clear();
-        }
+        unreportedPartitions.forEach(output::endPartition);
+        unreportedPartitions.clear();
         return emittedCount;
     }
 
@@ -108,7 +100,7 @@ public final class BoundedReader<T> extends ForwardingReader<T> {
 
         @Override
         public boolean isPaused(int partition) {
-            return !endsTogether && !remainingEnds.containsKey(partition);
+            return !remainingEnds.containsKey(partition) || output.isPaused(partition);
         }
 
         private boolean isInRange(int partition, long offset) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity changes if the input is replaced by another with the same name; for Kafka, the topic id
  * @param generation what {@link SourceReader#getGeneration} returned at {@code offset}; 0 if unknown
- * @param range only in the results of a {@link Source}; null if each job starts at {@code offset}, and the partition's end is final
+ * @param range as a {@link Source} declares it, or a wrapper limits it; null if each job starts at {@code offset}, and the partition's end is final
  */
 public record PartitionOffset(
         int partition,
@@ -24,5 +24,15 @@ public record PartitionOffset(
 
     public PartitionOffset(int partition, String identity, long offset, int generation) {
         this(partition, identity, offset, generation, null);
+    }
+
+    public long getEndOffset() {
+        return range == null ? OffsetRange.NO_END : range.endOffset();
+    }
+
+    /** Returns this start for a reader that needs no record from {@code endOffset} on. */
+    public PartitionOffset limitEndOffset(long endOffset) {
+        return new PartitionOffset(
+                partition, identity, offset, generation, new OffsetRange(offset, Math.min(getEndOffset(), endOffset)));
     }
 }

@@ -77,7 +77,17 @@ public final class ReplaySource<T> implements Source<T> {
                     .forEach(start -> checkRange(start, end));
         }
         live.setAlignment(ReaderAlignment.UNORDERED);
-        return new BoundedReader<>(live.openReader(partitions, wakeUp), partitions, offsetsByPartition, false, wakeUp);
+        List<PartitionOffset> starts = partitions.stream()
+                .map(start -> start.limitEndOffset(offsetsByPartition.getOrDefault(start.partition(), 0L)))
+                .toList();
+        return new BoundedReader<>(live.openReader(starts, wakeUp), starts, wakeUp);
+    }
+
+    /** Returns how many of the live source's partitions precede those that are replayed. It follows {@link #setEndOffsets}. */
+    public int countHistoryPartitions() {
+        return isHybrid
+                ? endOffsets.size() - HybridSource.selectLiveOffsets(listEnds()).size()
+                : 0;
     }
 
     private void checkRange(PartitionOffset start, PartitionOffset end) {
@@ -91,9 +101,14 @@ public final class ReplaySource<T> implements Source<T> {
         }
     }
 
-    private List<PartitionOffset> listLiveEnds() {
+    private List<PartitionOffset> listEnds() {
         List<PartitionOffset> ends = new ArrayList<>();
         endOffsets.forEach(end -> ends.add(new PartitionOffset(ends.size(), end.identity(), end.offset())));
+        return ends;
+    }
+
+    private List<PartitionOffset> listLiveEnds() {
+        List<PartitionOffset> ends = listEnds();
         if (!isHybrid) {
             return ends;
         }

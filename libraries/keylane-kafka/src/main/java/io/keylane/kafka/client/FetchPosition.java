@@ -206,7 +206,7 @@ final class FetchPosition {
 
     /** Handles the high watermark of a leader whose followers have confirmed {@code leaderEpoch}. See {@link FetchTarget#confirmCaughtUp}. */
     void confirmLeader(int leaderEpoch, long highWatermark, long requestMillis) {
-        if (leaderEpoch == missingOffsetEpoch) {
+        if (leaderEpoch == missingOffsetEpoch && offset < target.getRequiredEndOffset(partition.partition())) {
             throw new ConnectorException(
                     "Kafka no longer has the next offsets {%s=%d}: retention or truncation removed input"
                             .formatted(partition, offset));

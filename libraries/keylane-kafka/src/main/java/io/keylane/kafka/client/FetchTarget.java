@@ -10,6 +10,9 @@ public interface FetchTarget {
     /** Limits the next fetch of {@code partition}. {@link BatchConsumer#wakeUp} must follow a change from 0. */
     int getFreeBytes(int partition);
 
+    /** Returns the offset from which Kafka may lose records of {@code partition} without a failure. */
+    long getRequiredEndOffset(int partition);
+
     /** Returns the spool that is read where Kafka no longer has an offset, or null. */
     @Nullable
     RecordSpool findSpool();

@@ -7,8 +7,10 @@ import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Limits the rate of one source of a backfill, so that live records keep their latency. Thread ownership: the task's loop. */
@@ -50,6 +52,23 @@ final class BackfillReader extends ForwardingReader<Object> {
             }
         }
         return 0;
+    }
+
+    /** Returns {@code skippedRecords}; for a replay, those of its live source get its name and partitions. It follows {@link #prepareSource}. */
+    static List<SkippedRecord> listSkippedRecords(Operation.Read<?> read, List<SkippedRecord> skippedRecords) {
+        if (!(read.source() instanceof ReplaySource<?> replay)) {
+            return skippedRecords;
+        }
+        int historyCount = replay.countHistoryPartitions();
+        return skippedRecords.stream()
+                .map(skipped -> skipped.source().equals(replay.getOptions().liveSourceName())
+                        ? new SkippedRecord(
+                                read.name(),
+                                skipped.partition() - historyCount,
+                                skipped.offset(),
+                                skipped.epochMillis())
+                        : skipped)
+                .toList();
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.AlignmentPlan;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
@@ -117,6 +118,7 @@ public final class SourceDriver {
                 preview,
                 () -> countRecord(RecordOutcome.SKIPPED));
         input.backfillRate = BackfillReader.prepareSource(graph, operation, assignment.catalog());
+        List<SkippedRecord> skippedRecords = BackfillReader.listSkippedRecords(operation, assignment.skippedRecords());
         AlignmentPlan plan = assignment.getAlignment(operation.name());
         Duration maxDrift = graph.getMaxWatermarkDrift();
         // A partition that waits at a boundary holds back the watermark until the others have reached theirs.
@@ -124,7 +126,7 @@ public final class SourceDriver {
             input.pauseCondition = partition -> watermarkAlignment.pausesPartition(partition, maxDrift);
         }
         readsHistory |= plan.readsHistory();
-        var unreadInput = new UnreadPartitions(operation, preview, assignment.skippedRecords());
+        var unreadInput = new UnreadPartitions(operation, preview, skippedRecords);
         unreadInputs.add(unreadInput);
         for (AssignedPartition assigned : assignment.partitions()) {
             SourcePosition position = assigned.position();
@@ -140,7 +142,7 @@ public final class SourceDriver {
                             position,
                             RecordLocation.encodePartition(
                                     sourceNames.indexOf(operation.name()), sourceNames.size(), position.partition()),
-                            assignment.skippedRecords(),
+                            skippedRecords,
                             () -> input.highestWatermark);
                     partition.activity =
                             idleTimeout == null ? null : input.trackActivity(idlePartitions, partition, idleTimeout);

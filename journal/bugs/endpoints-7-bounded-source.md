@@ -1,0 +1,18 @@
+# endpoints-7, endpoints-11, features-10, endpoints-10, cases-6: bounded Kafka sources
+
+**Found by** three models that tested 0.4.0.
+
+- endpoints-7: after an unplanned addition, a source with one ended partition restarted without end (`bounded_source_added_partition.py`).
+- endpoints-11: retention beyond a partition's end offset failed the job (`bounded_source_retention_after_end.py`).
+- features-10, endpoints-10, cases-6: `setMaxWatermarkDrift` paused no partition (`bounded_topic_ignores_drift.py`, `bounded_source_ignores_drift.py`).
+
+**Cause.** Only `BoundedReader`, a wrapper, knew the end offsets. The readers below it fetched and required records beyond them, and the merge required every partition. The wrapper also answered `isPaused` without asking the task.
+
+**Fix.** The start of each partition carries its end to the Kafka readers, also in a backfill. They stop there as at a boundary, and a missing offset beyond it is no failure.
+In a merge, an ended partition takes part without input, so partitions no longer have to end together. `isPaused` is forwarded.
+
+**What remains.** A worker that starts after an addition is refused until `endAtOffsets` names the new partitions. A merge pauses only when all its partitions are ahead, because it must keep their order.
+
+**Test.** `BoundedTopicTest`.
+
+**Cost.** None.

@@ -1,0 +1,84 @@
+package io.keylane.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A topic with 5 records in each of three partitions, which end at offsets 2, 5 and 6. */
+class BoundedTopicTest extends BrokerFixture {
+    @BeforeEach
+    void createBoundedSource() throws Exception {
+        topic += "-bounded";
+        broker.createTopic(new NewTopic(topic, 3, (short) 1));
+        source = KafkaSource.builder(cluster, topic)
+                .endAtOffsets(Map.of(0, 2L, 1, 5L, 2, 6L))
+                .build();
+        broker.produceRecords(IntStream.range(0, 15)
+                .mapToObj(index -> new ProducerRecord<>(topic, index % 3, "key" + index, "value"))
+                .toList());
+    }
+
+    @Test
+    void omitsPausedPartition() throws Exception {
+        try (var reader = new TestReader(source, source.discoverPartitions())) {
+            reader.isBounded = true;
+            reader.pausedPartitions.add(0);
+            reader.awaitEndOffset(5);
+            reader.pollUntil(() -> reader.records.size() >= 10);
+            reader.readAvailableRecords();
+
+            assertThat(reader.records).map(ConsumerRecord::partition).containsOnly(1, 2);
+        }
+    }
+
+    @Test
+    void mergesWithoutPartitionThatHasEnded() throws Exception {
+        try (var reader =
+                new TestReader(source, source.discoverPartitions().subList(1, 3), new ManualAlignment(List.of(2, 3)))) {
+            readToEnd(reader, 2);
+
+            assertThat(reader.records)
+                    .map(ConsumerRecord::partition)
+                    .hasSize(11)
+                    .containsOnly(1, 2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresRetentionBeyondEndOffset(boolean isMerged) throws Exception {
+        List<PartitionOffset> found = source.discoverPartitions();
+        var starts = List.of(new PartitionOffset(0, found.get(0).identity(), 2), found.get(1), found.get(2));
+        broker.deleteRecords(new TopicPartition(topic, 0), 4);
+
+        try (var reader = new TestReader(source, starts, new ManualAlignment(isMerged ? List.of(2, 3) : List.of(3)))) {
+            reader.isBounded = true;
+            // Each response follows a confirmation of the leader, which would report the missing offset.
+            while (reader.getResponseCount(2) < 4) {
+                reader.readAvailableRecords();
+                Thread.sleep(10);
+            }
+            readToEnd(reader, 3);
+
+            assertThat(reader.records).hasSize(11);
+        }
+    }
+
+    private void readToEnd(TestReader reader, int partitionCount) throws Exception {
+        reader.isBounded = true;
+        broker.produceRecords(List.of(new ProducerRecord<>(topic, 2, "last", "value")));
+        reader.pollUntil(() -> reader.endedPartitions.size() == partitionCount);
+    }
+}
