@@ -15,6 +15,10 @@ the restoration of a newer backup, which makes the holders ignore this one, or t
 applied, and all messages and confirmed admin responses wait instead. Delayed messages are dropped after 10 s.
 If every storage node reports a failed disk, a job's deletion is sent without a backup, since nothing else may free the space for one.
 
+**A bug of the fix.** Seed 15 of `StoreSimulationTest` then stalled for good. A restarted storage node ignores backups until a directive has named
+the cluster's history, and the directives waited for a backup; the old timeout had hidden that cycle. The leader now names the history in a
+message of its own while it delays the others (`continuesWhenAllHoldersRestartWhileDirectivesWaitForBackup`).
+
 **A wrong guess.** With the list in each backup, the coordinators' tests took over ten minutes: their storage nodes never report a
 backup, and got a whole one for each report. The backoff of overload-2 ended that.
 

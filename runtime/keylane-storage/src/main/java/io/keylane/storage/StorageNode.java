@@ -165,8 +165,9 @@ public final class StorageNode implements MessageHandler {
     public void handleMessage(String senderName, Message message) {
         if (message instanceof StorageDirective directive) {
             reports.recordDirective(senderName);
-            hasHeardLeader = true;
-            leaderHistoryId = directive.historyId() == 0 ? leaderHistoryId : directive.historyId();
+            recordLeaderHistory(directive.historyId());
+        } else if (message instanceof BackupMessage.HistoryNotice notice) {
+            recordLeaderHistory(notice.historyId());
         } else if (message instanceof BackupMessage.Backup backup
                 && backup.position().jobId() == 0) {
             leaderHistoryId = backup.position().revision();
@@ -212,6 +213,11 @@ public final class StorageNode implements MessageHandler {
                         || (message instanceof PlacementUpdate update && service.handlePlacement(update)))) {
             sendReport();
         }
+    }
+
+    private void recordLeaderHistory(long historyId) {
+        hasHeardLeader = true;
+        leaderHistoryId = historyId == 0 ? leaderHistoryId : historyId;
     }
 
     /** Job ids repeat in each history, so data of an earlier one would pass for that of today's jobs. */

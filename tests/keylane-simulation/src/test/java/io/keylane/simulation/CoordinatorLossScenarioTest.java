@@ -144,6 +144,21 @@ final class CoordinatorLossScenarioTest {
     }
 
     @Test
+    void continuesWhenAllHoldersRestartWhileDirectivesWaitForBackup() {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        Interceptor lostBackups = (sender, receiver, message) -> message instanceof BackupMessage ? null : message;
+        cluster.simulation.getNetwork().addInterceptor(lostBackups);
+        appendRecords();
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        cluster.restartStorageAfterPowerLoss();
+        cluster.simulation.getNetwork().removeInterceptor(lostBackups);
+
+        assertJobContinues();
+    }
+
+    @Test
     void continuesAfterLossOfBothCopiesOfCommitThatNewLeaderHasInherited() {
         cluster.simulation.schedule(Duration.ofMillis(3500).toNanos(), cluster::changeLeader);
         loseCommitsWithoutBackup(Duration.ZERO);

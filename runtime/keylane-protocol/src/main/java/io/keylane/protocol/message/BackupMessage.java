@@ -77,4 +77,7 @@ public sealed interface BackupMessage extends Message {
     record BackupAck(BackupPosition position) implements BackupMessage {}
 
     record BackupRequest(int jobId) implements BackupMessage {}
+
+    /** Names the leader's cluster history while its directives wait for a backup, which a node accepts only within its own. */
+    record HistoryNotice(long historyId) implements BackupMessage {}
 }

@@ -12,6 +12,7 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.BackupMessage.Backup;
 import io.keylane.protocol.message.BackupMessage.BackupPosition;
 import io.keylane.protocol.message.BackupMessage.BackupRequest;
+import io.keylane.protocol.message.BackupMessage.HistoryNotice;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import java.util.Comparator;
 import java.util.List;
@@ -67,6 +68,10 @@ public final class ClusterBackups {
 
     void handleReport(StorageReport report) {
         String nodeName = report.endpoint().name();
+        if (context.barrier.isDelayingMessages()) {
+            context.sendMessage(
+                    nodeName, new HistoryNotice(context.state.getIdentity().historyId()));
+        }
         BackupPosition position = findPosition(report);
         if (isAhead(position)) {
             context.sendMessage(nodeName, new BackupRequest(JOB_ID));

@@ -53,6 +53,10 @@ public final class BackupBarrier {
                         pending.position.jobId() == jobId && clock.hasElapsed(pending.startNanos, ACK_TIMEOUT));
     }
 
+    public boolean isDelayingMessages() {
+        return !pendingBackups.isEmpty();
+    }
+
     public boolean isAwaitingAck(int jobId) {
         return pendingBackups.stream().anyMatch(pending -> pending.position.jobId() == jobId);
     }
