@@ -39,6 +39,10 @@
       <classifier>simulation</classifier>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,6 +1,7 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
@@ -14,6 +15,7 @@ import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.Takeover;
+import io.keylane.testsupport.KnownIssue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +100,21 @@ final class CheckpointTest {
         cluster.runForMillis(2000);
 
         assertThat(cluster.getJob().getCompleted().epoch()).isGreaterThan(blockedEpoch + 10);
+    }
+
+    @KnownIssue(
+            "endpoints-9: storage indexes each unpublished epoch, so the slowest destination limits the checkpoints of all.")
+    @Test
+    void failsToKeepIntervalWhileOneDestinationLags() {
+        workers.forEach(worker -> worker.isPublishing = false);
+        cluster.runForMillis(1_000_000);
+        long epoch = cluster.getJob().getCompleted().epoch();
+
+        cluster.runForMillis(2000);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() ->
+                        assertThat(cluster.getJob().getCompleted().epoch()).isGreaterThan(epoch + 10));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.keylane.engine.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.RollingPolicy;
@@ -22,6 +23,7 @@ import io.keylane.stateclient.ClientContext;
 import io.keylane.stateclient.ClientSettings;
 import io.keylane.stateclient.FakeStorageNode;
 import io.keylane.stateclient.PageReader;
+import io.keylane.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -539,6 +541,25 @@ class PublisherTest {
         commitTaggedEpoch(second, 3, "\0ten-bytes.", "\1e");
         assertThat(destination.getRecords(0)).containsExactly("a", "d", "e");
         assertThat(archive.getRecords(0)).containsExactly("b", "c", "ten-bytes.");
+    }
+
+    @KnownIssue("endpoints-12: a new attempt publishes nothing before its takeover has finished in each destination.")
+    @Test
+    void failsToPublishWhileTakeoverOfOtherDestinationIsSlow() {
+        FakeDestination archive = createArchive();
+        Publisher first = startWithDestinations(1, CheckpointId.INITIAL, 0, destination, archive);
+        commitTaggedEpoch(first, 1, "\0a", "\1b");
+        first.close();
+        // Only the archive needs the stored outbox of stream 0.
+        storageNodes.forEach(
+                storage -> storage.latency = random -> Duration.ofHours(1).toNanos());
+
+        commitTaggedEpoch(startWithDestinations(2, new CheckpointId(1, 1), 0, destination, archive), 2, "\0c");
+
+        assertThat(failures).isEmpty();
+        assertThat(destination.getRecords(0)).startsWith("a");
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(destination.getRecords(0)).containsExactly("a", "c"));
     }
 
     @Test
