@@ -185,20 +185,16 @@ public final class JobGraph {
                 .toList();
     }
 
-    /** Returns the longest output delay of the operators at {@code keyedDepth} whose output a keyed operator consumes. */
+    /** Returns by how much the watermark of the next depth trails that of {@code keyedDepth}. */
     public long getOutputDelayMillis(int keyedDepth) {
-        return getKeyedOperators(keyedDepth).stream()
-                .filter(this::feedsKeyedOperator)
-                .mapToLong(node -> ((Operation.Process<?, ?, ?>) node.operation())
-                        .function()
-                        .getOutputDelayMillis())
-                .max()
-                .orElse(0);
+        return Math.max(0, getInputDelayMillis(keyedDepth + 1) - getInputDelayMillis(keyedDepth));
     }
 
-    private boolean feedsKeyedOperator(GraphNode node) {
-        return listConsumers(node, null).stream()
-                .anyMatch(child -> child.operation() instanceof Operation.Process || feedsKeyedOperator(child));
+    private long getInputDelayMillis(int keyedDepth) {
+        return getKeyedOperators(keyedDepth).stream()
+                .mapToLong(GraphNode::inputDelayMillis)
+                .max()
+                .orElse(0);
     }
 
     /** Returns what derives the watermarks of the source node with {@code sourceIndex}, or null if it has none. */
@@ -232,7 +228,11 @@ public final class JobGraph {
                 .max()
                 .orElse(0);
         GraphNode node = new GraphNode(
-                nodes.size(), inputs, operation, operation instanceof Operation.Process ? inputDepth + 1 : inputDepth);
+                nodes.size(),
+                inputs,
+                operation,
+                operation instanceof Operation.Process ? inputDepth + 1 : inputDepth,
+                0);
         nodes.add(node);
         finalNodes = null;
         return node;

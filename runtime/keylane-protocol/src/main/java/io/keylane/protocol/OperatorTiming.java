@@ -35,12 +35,8 @@ public record OperatorTiming(
     }
 
     static OperatorTiming describeOperator(JobGraph graph, GraphNode operator, KeyedFunction<?, ?, ?> function) {
-        long inputDelayMillis = 0;
-        for (int keyedDepth = 1; keyedDepth < operator.keyedDepth(); keyedDepth++) {
-            inputDelayMillis = addDelays(inputDelayMillis, graph.getOutputDelayMillis(keyedDepth));
-        }
         return new OperatorTiming(
-                inputDelayMillis,
+                operator.inputDelayMillis(),
                 function.getOutputDelayMillis() > 0 || handlesTimers(function),
                 findPredecessors(graph, operator),
                 graph.getOperations(Operation.EventTime.class).stream()

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * One operation of a job graph.
  *
  * @param inputs none for a source, several for a union, and otherwise one
- * @param keyedDepth the most keyed operators on a path from a source through this node, also as a dead letter
+ * @param keyedDepth at least the most keyed operators on a path from a source through this node, also as a dead letter
+ * @param inputDelayMillis the longest sum of the output delays on such a path before this node
  */
-public record GraphNode(int index, List<Edge> inputs, Operation operation, int keyedDepth) {
+public record GraphNode(int index, List<Edge> inputs, Operation operation, int keyedDepth, long inputDelayMillis) {
     /** The records that {@code node} emits to {@code sideOutput}, or to its main output if that is null. */
     public record Edge(GraphNode node, @Nullable SideOutput<?> sideOutput) {}
 

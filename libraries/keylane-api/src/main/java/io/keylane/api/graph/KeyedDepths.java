@@ -8,6 +8,8 @@ import java.util.Set;
 /**
  * Completes the keyed depths of a graph. The steps after a union emit dead letters to the tag of another input, for
  * records that may have passed more keyed operators than that input. The tag's consumers must therefore follow the union.
+ *
+ * <p>The operators of one depth share a watermark. So an operator is deeper than each one whose input is less delayed.
  */
 public final class KeyedDepths {
     /** The records of node {@code toIndex} may derive from those of node {@code fromIndex}. */
@@ -34,13 +36,23 @@ public final class KeyedDepths {
                 node.listPrecedingReceivers().forEach(receiver -> depths.addDependencies(node, receiver));
             }
         }
+        long[] delaysByIndex = depths.computeInputDelays();
+        List<GraphNode> operators = nodes.stream()
+                .filter(node -> node.operation() instanceof Operation.Process)
+                .toList();
+        for (GraphNode earlier : operators) {
+            operators.stream()
+                    .filter(later -> delaysByIndex[later.index()] > delaysByIndex[earlier.index()])
+                    .forEach(later -> depths.dependencies.add(new Dependency(earlier.index(), later.index())));
+        }
         List<GraphNode> result = new ArrayList<>();
         int[] depthsByIndex = depths.computeDepths();
         for (GraphNode node : nodes) {
             List<GraphNode.Edge> inputs = node.inputs().stream()
                     .map(input -> new GraphNode.Edge(result.get(input.node().index()), input.sideOutput()))
                     .toList();
-            result.add(new GraphNode(node.index(), inputs, node.operation(), depthsByIndex[node.index()]));
+            result.add(new GraphNode(
+                    node.index(), inputs, node.operation(), depthsByIndex[node.index()], delaysByIndex[node.index()]));
         }
         return List.copyOf(result);
     }
@@ -70,6 +82,22 @@ public final class KeyedDepths {
                         && dependencies.stream()
                                 .anyMatch(dependency -> dependency.fromIndex() == fromIndex
                                         && leadsTo(dependency.toIndex(), toIndex, visitedIndexes)));
+    }
+
+    private long[] computeInputDelays() {
+        long[] delays = new long[nodes.size()];
+        for (boolean hasChanged = true; hasChanged; ) {
+            hasChanged = false;
+            for (Dependency dependency : dependencies) {
+                long delay = delays[dependency.fromIndex()];
+                if (nodes.get(dependency.fromIndex()).operation() instanceof Operation.Process<?, ?, ?> process) {
+                    delay += Math.min(Math.max(0, process.function().getOutputDelayMillis()), Long.MAX_VALUE - delay);
+                }
+                hasChanged |= delay > delays[dependency.toIndex()];
+                delays[dependency.toIndex()] = Math.max(delays[dependency.toIndex()], delay);
+            }
+        }
+        return delays;
     }
 
     /** Ends because the dependencies have no cycle. */
