@@ -1,0 +1,13 @@
+# An interrupted increment kept erased runs
+
+**Found by** models' independent tests. In S3, an erasure exited with 0 and left the entries (erasure-4). In a directory, `status` showed "last byte gone" (operator-4).
+
+**Cause.** An S3 increment referenced its base before it was registered. Each increment kept all runs of its base until its commit, also those that the purge had replaced.
+
+**Fix.** An increment shares runs only after its registration, and only those that a replica has at the pinned checkpoint. An erasure names an unlisted, incomplete savepoint that shares objects, as 0.4.0 left them, and rewrites the base only once that is deleted.
+
+**Test.** `BucketUpdateTest.referencesNoRunOfBaseBeforeIncrementIsRegistered` and `keepsRunsOfBaseForInterruptedIncrementOnlyIfItNeedsThem`, `RunFileTest.sharesBaseFileOnlyByLinksOfCommand`.
+
+**Remains (read, not run).** A savepoint that was interrupted before a purge, repeated after it and interrupted again keeps the first attempt's runs under the later checkpoint. `status` then does not wait for it; a waiting erasure names it.
+
+**Cost.** An increment lists each replica's runs once more.
