@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class CommandInterleaver {
     private static final double FAULT_PROBABILITY = 0.04;
     private static final double KILL_PROBABILITY = 0.002;
-    private static final int MAX_PAUSE_STEP_COUNT = 300;
+    private static final int MAX_PAUSE_STEP_COUNT = 1000;
 
     interface Command {
         void runCommand(MemoryObjectStore store) throws IOException;
@@ -101,6 +101,10 @@ final class CommandInterleaver {
 
     private final class CommandProcess extends MemoryObjectStore {
         final Semaphore turn = new Semaphore(0);
+
+        /** Most commands run undisturbed, so that they can overtake a delayed one. */
+        final double faultFactor = random.nextInt(3) == 0 ? 1.5 : 0;
+
         long resumeStep;
         boolean isKilled;
 
@@ -111,7 +115,7 @@ final class CommandInterleaver {
         /** The races are between a check and the write that depends on it, so pauses before writes are more frequent. */
         private void waitForTurn(double pauseProbability) throws IOException {
             if (!isKilled) {
-                resumeStep = random.nextDouble() < pauseProbability ? selectLaterStep() : 0;
+                resumeStep = random.nextDouble() < faultFactor * pauseProbability ? selectLaterStep() : 0;
                 callerTurn.release();
                 turn.acquireUninterruptibly();
                 isKilled = random.nextDouble() < KILL_PROBABILITY;
@@ -133,8 +137,9 @@ final class CommandInterleaver {
                 change.run();
             };
             boolean isManifest = name.key().endsWith(SavepointManifest.FILE_NAME);
-            waitForTurn(isManifest ? 0.4 : 0.1);
-            while (random.nextDouble() < (isManifest ? 5 : 1) * FAULT_PROBABILITY) {
+            boolean isDeletion = objects.containsKey(name) && name.key().endsWith(".run");
+            waitForTurn(isManifest ? 0.4 : isDeletion ? 0.3 : 0.05);
+            while (random.nextDouble() < faultFactor * (isManifest ? 8 : 1) * FAULT_PROBABILITY) {
                 switch (random.nextInt(3)) {
                     case 0 -> write.run();
                     case 1 -> delayedWrites.add(new DelayedWrite(selectLaterStep(), write));

@@ -35,7 +35,7 @@ class SharedStorePropertyTest {
     private static final List<String> MANUAL_NAMES = List.of("monday", "tuesday");
 
     /** The frequencies of create, schedule, delete and erase. Each seed has one of these. */
-    private static final List<String> WORKLOADS = List.of("ccsssddee", "ccccsddde", "csssssdde", "ccsdeeeeeeee");
+    private static final List<String> WORKLOADS = List.of("ccsssddee", "ccccsddde", "csssssdde", "csseeeeeeeeeeeee");
 
     private static final List<TestRun> RUNS = Stream.of("a", "b", "c", "d")
             .map(prefix -> TestSavepoints.createRun(prefix + "x", prefix + "y"))
@@ -119,7 +119,15 @@ class SharedStorePropertyTest {
         previousName = name;
         String manualName = MANUAL_NAMES.contains(name) ? name : MANUAL_NAMES.get(random.nextInt(MANUAL_NAMES.size()));
         String baseName = names.get(random.nextInt(names.size()));
-        return switch (commandKinds.charAt(random.nextInt(commandKinds.length()))) {
+        char kind = commandKinds.charAt(random.nextInt(commandKinds.length()));
+        // Most commands get a savepoint that they can change.
+        if (kind == 'c' && findManifest(manualName) != null) {
+            previousName = manualName;
+            return client -> deleteSavepoint(client, manualName, true);
+        } else if (kind == 'e' && findManifest(name) == null) {
+            kind = MANUAL_NAMES.contains(name) ? 'c' : 's';
+        }
+        return switch (kind) {
             case 'c' ->
                 client -> createSavepoint(
                         openSavepoint(client, manualName),
