@@ -13,6 +13,8 @@ An instance with progress in the destination gets no record, because an older co
 | Testing all destinations before the first marker | A kill or a fault between two markers still blocks the job. |
 | Restoring the replaced progress | The discarding command knows neither the predecessor nor that progress. |
 
+**First attempt.** It asked the coordinators for the discarded ids under the job's name, which a new cluster no longer knows after the discard. The unit tests passed, and the script failed.
+
 **Limit.** Without the job's classes or destinations, the command still discards, and says that it must be repeated.
 
 **Tests.** `PublisherTest.continuesAfterOtherClusterHasRecordedDiscardOfItsRestore`, `ImportGuardTest.ignoresClaimOfDiscardedImportUnlessItHasRun`, and `FailedRestoreIT`, formerly an expected failure.

@@ -52,7 +52,7 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
     static void recordDiscards(ClusterTarget target, List<String> classPaths) {
         try {
             JobGraph graph = target.loadJob(classPaths);
-            for (String instanceId : target.createClient().describeOutput().discardedInstanceIds()) {
+            for (String instanceId : listDiscardedIds(target.createClient())) {
                 PreparedJob.openSinks(graph);
                 graph.getDestinations().forEach(destination -> DiscardedImports.recordDiscard(destination, instanceId));
             }
@@ -64,5 +64,12 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
                             ? exception.getMessage()
                             : RedactedException.describeConnectorFailure(exception));
         }
+    }
+
+    /** Each job's output lists those of the whole cluster. The selected job no longer exists if it had only its import. */
+    private static List<String> listDiscardedIds(ClusterClient client) {
+        var jobs = client.describeCluster().jobs();
+        String jobName = jobs.isEmpty() ? null : jobs.get(0).name();
+        return new ClusterClient(client.getAccess(), jobName).describeOutput().discardedInstanceIds();
     }
 }
