@@ -165,6 +165,11 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
     }
 
     @Override
+    public boolean dropsLateRecords() {
+        return function.dropsLateRecords();
+    }
+
+    @Override
     public long getOutputDelayMillis() {
         return function.getOutputDelayMillis();
     }

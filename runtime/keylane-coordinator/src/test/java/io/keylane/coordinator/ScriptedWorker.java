@@ -51,6 +51,7 @@ final class ScriptedWorker implements MessageHandler {
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
 
     Map<String, List<DeclaredSource.PartitionRange>> ranges = Map.of();
+    List<String> droppingOperators = List.of();
     List<String> alignedSources = List.of(SOURCE);
     List<String> possiblyMovedSources = List.of();
     Map<String, ControlMessage.AlignmentReport> alignments = Map.of();
@@ -132,7 +133,11 @@ final class ScriptedWorker implements MessageHandler {
                 startPositions.stream()
                         .map(SourcePosition::source)
                         .distinct()
-                        .map(source -> new DeclaredSource(source, ranges.getOrDefault(source, List.of())))
+                        .map(source -> new DeclaredSource(
+                                source,
+                                ranges.getOrDefault(source, List.of()),
+                                droppingOperators,
+                                SourcePosition.countPartitions(startPositions, source)))
                         .toList());
     }
 

@@ -4,12 +4,14 @@ import static io.keylane.coordinator.ScriptedWorker.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.OffsetRange;
+import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.protocol.DeclaredSource.PartitionRange;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +50,46 @@ final class StoredPositionTest {
                 .map(SourcePosition::offset)
                 .isEqualTo(ended.stream().map(SourcePosition::offset).toList());
         assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RUNNING);
+    }
+
+    @ParameterizedTest(name = "raisesEnd={0}")
+    @ValueSource(booleans = {true, false})
+    void refusesFurtherInputOfFinishedOperatorThatDropsLateRecords(boolean raisesEnd) {
+        Consumer<ScriptedWorker> declareWindow = worker -> {
+            worker.schemas = List.of(new StateSchema("window", "", StateSchema.Kind.TIMERS, "string", "", ""));
+            worker.droppingOperators = List.of("window");
+            worker.hasInputEnded = true;
+        };
+        startVersion(declareWindow);
+        assertThat(startVersion(declareWindow).refusal).isNull();
+
+        ScriptedWorker next = startVersion(declareWindow.andThen(
+                raisesEnd
+                        ? worker -> worker.ranges =
+                                Map.of(SOURCE, List.of(new PartitionRange(0, new OffsetRange(0, OffsetRange.NO_END))))
+                        : addSource("topic", 1)));
+
+        assertThat(next.refusal).contains("operator='window'", "state lower-watermark");
+    }
+
+    @Test
+    void continuesStoredSourceAsOrderedHistoryBeforeLiveStartOffset() {
+        startVersion(worker -> worker.alignedSources = List.of());
+
+        ScriptedWorker hybrid = startVersion(worker -> {
+            worker.startPositions = Stream.concat(
+                            worker.startPositions.stream(),
+                            Stream.of(new SourcePosition(SOURCE, 4, "live", 500, Long.MIN_VALUE)))
+                    .toList();
+            worker.ranges = Map.of(SOURCE, List.of(new PartitionRange(4, new OffsetRange(500, OffsetRange.NO_END))));
+            worker.possiblyMovedSources = List.of(SOURCE);
+            worker.boundaries = Map.of(
+                    SOURCE,
+                    List.of(new PartitionBoundary(Collections.nCopies(4, PartitionBoundary.END_OF_PARTITION), 5)));
+        });
+
+        assertThat(listPositions(hybrid, SOURCE).get(4).offset()).isEqualTo(500);
+        assertThat(hybrid.assignment.getAlignment(SOURCE).isMerged()).isTrue();
     }
 
     @ParameterizedTest(name = "isNewJob={0}")

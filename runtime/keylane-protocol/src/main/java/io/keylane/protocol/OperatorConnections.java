@@ -1,5 +1,6 @@
 package io.keylane.protocol;
 
+import io.keylane.api.JobGraph;
 import io.keylane.api.function.Timer;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,13 @@ public final class OperatorConnections {
         this.watermarks = watermarks;
     }
 
+    /** Returns why an upgrade or restore with {@code graph} would make input or output late, or null. Only workers know the partitions. */
+    public @Nullable String findConflict(JobGraph graph) {
+        List<StateSchema> declared = StateSchema.describeGraph(graph);
+        String conflict = findConflict(declared);
+        return conflict != null ? conflict : findLateSource(DeclaredSource.describeGraph(graph), declared);
+    }
+
     /** Returns why an upgrade or restore with {@code declaredSchemas} would make output late, or null if it would not. */
     public @Nullable String findConflict(List<StateSchema> declaredSchemas) {
         LateConnection connection = findLateConnection(new StateCatalog(declaredSchemas));
@@ -41,6 +49,24 @@ public final class OperatorConnections {
                 : connection.describeCause()
                         + ". Send that output to an operator with a new name, which starts without state and without a"
                         + " watermark. To keep the state, export it and import it with --lower-watermark";
+    }
+
+    /** Returns why a version would drop all further records of one of its {@code sources}, or null. A backfill emits no record. */
+    public @Nullable String findLateSource(List<DeclaredSource> sources, List<StateSchema> declaredSchemas) {
+        for (DeclaredSource source : sources) {
+            for (String operator : source.droppingOperators()) {
+                if (stored.listOperators().contains(operator)
+                        && listWatermarks(operator).anyMatch(watermark -> watermark == Timer.END_OF_INPUT_MILLIS)
+                        && !StateSchema.isBackfillSource(declaredSchemas, source.name())
+                        && source.hasUnreadInput(watermarks.positions())) {
+                    return ("source='%s' has further input, but operator='%s' has reached the end of input, and would drop all of it"
+                                    + " as late. Give that operator a new name, or first run \"keylane state lower-watermark\", after which"
+                                    + " windows that have fired can fire again")
+                            .formatted(source.name(), operator);
+                }
+            }
+        }
+        return null;
     }
 
     public @Nullable LateConnection findLateConnection(StateCatalog declared) {

@@ -73,9 +73,8 @@ public final class HybridSource<T> implements Source<T> {
                     String.format(Locale.ROOT, "%s after %d partitions of history", found.identity(), historyCount),
                     offset,
                     0,
-                    found.range() == null
-                            ? null
-                            : new OffsetRange(offset, found.range().endOffset())));
+                    new OffsetRange(
+                            offset, found.range() == null ? 0 : found.range().endOffset())));
         }
         if (partitions.size() < historyCount + liveStartOffsets.size()) {
             throw new ConnectorException("liveStartOffsets has %d offsets, but the live source has %d partitions"

@@ -28,6 +28,11 @@ public interface KeyedFunction<K, I, O> extends FunctionLifecycle {
         return Long.MIN_VALUE;
     }
 
+    /** Returns whether a record that is too late has no effect. Such an operator gets no further input once its input has ended. */
+    default boolean dropsLateRecords() {
+        return getCleanupWatermark(Timer.END_OF_INPUT_MILLIS) != Long.MIN_VALUE;
+    }
+
     /**
      * Returns by how much the event time of an output may precede its timer, or the watermark that its record sees. The watermark of the following
      * operators trails by this delay, so that the output is not late.

@@ -159,6 +159,11 @@ public final class OrderingFunction<K, T, O> implements KeyedFunction<K, T, O> {
     }
 
     @Override
+    public boolean dropsLateRecords() {
+        return dropsLateRecords || function.dropsLateRecords();
+    }
+
+    @Override
     public long getOutputDelayMillis() {
         return function.getOutputDelayMillis();
     }

@@ -83,6 +83,12 @@ final class AlignmentPlanner {
                                 .anyMatch(worker -> worker.mayHaveMovedKeys(source, partitionCount, boundaries)))) {
             counts.add(1);
         }
+        // A history keeps its order also if the job began to read it as a source of its own.
+        if (boundaries.stream().anyMatch(boundary -> boundary.endsHistory() && !isPassed(source, positions, boundary))
+                && workers.stream()
+                        .anyMatch(worker -> worker.possiblyMovedSources().contains(source))) {
+            counts.add(1);
+        }
         List<PartitionBoundary> pending = new ArrayList<>();
         List<PartitionBoundary> violations = listViolatedBoundaries(source, workers);
         for (PartitionBoundary boundary : boundaries) {

@@ -6,6 +6,7 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DeclaredSource;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.SourceRemovals;
 import io.keylane.protocol.StateSchema;
@@ -42,17 +43,22 @@ public final class PositionPlanner {
         stored.entrySet().removeIf(source -> isDiscarded(source.getKey(), source.getValue()));
     }
 
-    /** Returns why {@code worker} may not run {@code job} without one of its sources, or null. */
-    public static @Nullable String findUnconfirmedRemoval(JobRecord job, WorkerRegistration worker) {
-        return SourceRemovals.findConflict(
+    /** Returns why {@code worker} would lose input of {@code job}, or null. */
+    public static @Nullable String findConflict(JobRecord job, WorkerRegistration worker) {
+        String conflict = SourceRemovals.findConflict(
                 job.listCheckpointedPositions(), job.storedCatalog(), worker.listSourceNames(), worker.schemas());
+        return conflict != null
+                ? conflict
+                : new OperatorConnections(
+                                job.storedCatalog(), job.recoveryPoint().getWatermarks())
+                        .findLateSource(worker.sources(), worker.schemas());
     }
 
     /** Returns why no attempt can start on these workers now, or null. */
     public @Nullable Failure findFailure() {
         // A worker may have been admitted before an import set the positions.
-        String removal = findUnconfirmedRemoval(job, workers.get(0));
-        Failure failure = removal == null ? findReplacedInput() : new Failure(true, removal, "", -1, -1);
+        String conflict = findConflict(job, workers.get(0));
+        Failure failure = conflict == null ? findReplacedInput() : new Failure(true, conflict, "", -1, -1);
         failure = failure == null ? findUnknownStart() : failure;
         return failure == null ? findUninspectedSource() : failure;
     }
@@ -78,10 +84,13 @@ public final class PositionPlanner {
                 .distinct()
                 .toList()) {
             Map<Integer, OffsetRange> ranges = indexRanges(source);
+            Set<String> storedIdentities = stored.getOrDefault(source, Map.of()).values().stream()
+                    .map(SourcePosition::identity)
+                    .collect(Collectors.toSet());
             Map<Integer, SourcePosition> partitions = new TreeMap<>();
             found.getOrDefault(source, Map.of())
                     .forEach((partition, start) ->
-                            partitions.put(partition, resolveStart(start, ranges.get(partition))));
+                            partitions.put(partition, resolveStart(start, ranges.get(partition), storedIdentities)));
             stored.getOrDefault(source, Map.of()).forEach((partition, position) -> {
                 OffsetRange range = ranges.get(partition);
                 boolean reopens = position.hasEnded() && range != null && range.endOffset() > position.offset();
@@ -93,13 +102,15 @@ public final class PositionPlanner {
     }
 
     /** A start such as "latest" applies only to a new job. Otherwise it would skip the records that were written while the job existed. */
-    private SourcePosition resolveStart(SourcePosition start, @Nullable OffsetRange range) {
+    private SourcePosition resolveStart(
+            SourcePosition start, @Nullable OffsetRange range, Set<String> storedIdentities) {
         boolean isNewJob = job.getCompleted().equals(CheckpointId.INITIAL)
                 && !job.isImported()
                 && (stored.isEmpty() || isUncheckpointed(start.source()));
         long offset = start.offset();
         if (stored.containsKey(start.source())) {
-            offset = 0;
+            // Other input, such as a topic after a history, is no addition of partitions to the stored input.
+            offset = range != null && !storedIdentities.contains(start.identity()) ? range.firstOffset() : 0;
         } else if (!isNewJob && range != null && range.firstOffset() != PartitionOffset.UNKNOWN_OFFSET) {
             offset = range.firstOffset();
         }

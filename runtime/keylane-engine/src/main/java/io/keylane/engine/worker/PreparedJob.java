@@ -63,7 +63,7 @@ public record PreparedJob(
         for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
             List<PartitionOffset> partitions = read.source().discoverPartitions();
             startPositions.addAll(PartitionDiscovery.toPositions(read, partitions));
-            sources.add(DeclaredSource.describeSource(read.name(), partitions));
+            sources.add(DeclaredSource.describeSource(discoveryGraph, read.name(), partitions));
             boundaries.put(read.name(), PartitionDiscovery.discoverBoundaries(read, startPositions));
             keyMovements.put(read.name(), read.source().discoverKeyMovement());
         }

@@ -46,8 +46,7 @@ public final class SavepointRestorer {
                     manifest.sourceOffsets(),
                     manifest.keyGroupWatermarks(),
                     EventTimeState.resolveState(manifest.eventTime(), manifest.keyGroupWatermarks()));
-            conflict = new OperatorConnections(manifest.catalog(), watermarks)
-                    .findConflict(StateSchema.describeGraph(graph));
+            conflict = new OperatorConnections(manifest.catalog(), watermarks).findConflict(graph);
             if (conflict != null) {
                 throw new StartupException(conflict);
             }

@@ -131,9 +131,8 @@ public final class ImportedWatermarks {
         for (GraphNode node : graph.getNodes()) {
             if (node.operation() instanceof Operation.Process<?, ?, ?> process
                     && (!isExtended || header.listDeclaredOperators().contains(process.name()))) {
-                // As after an upgrade, an operator without windows can process the records of an added source.
-                boolean acceptsAddedSource =
-                        process.function().getCleanupWatermark(Timer.END_OF_INPUT_MILLIS) == Long.MIN_VALUE;
+                // As after an upgrade, an operator that keeps late records can process the records of an added source.
+                boolean acceptsAddedSource = !process.function().dropsLateRecords();
                 for (String source : listSources(graph, node)) {
                     if (!hasEndedBySource.getOrDefault(source, acceptsAddedSource)) {
                         throw createFinishedJobException(

@@ -184,7 +184,7 @@ public record StateFormat(
         }
         var watermarks =
                 new JobWatermarks(checkpoint.positions(), checkpoint.keyGroupWatermarks(), checkpoint.eventTime());
-        conflict = new OperatorConnections(stored, watermarks).findConflict(declared);
+        conflict = new OperatorConnections(stored, watermarks).findConflict(graph);
         if (conflict != null) {
             throw new StartupException(conflict);
         }

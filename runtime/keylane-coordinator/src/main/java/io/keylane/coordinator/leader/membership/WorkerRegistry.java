@@ -233,7 +233,7 @@ public final class WorkerRegistry {
 
     private static @Nullable String findUpgradeConflict(JobRecord job, WorkerRegistration registration) {
         String conflict = job.storedCatalog().findUpgradeConflict(registration.schemas());
-        conflict = conflict != null ? conflict : PositionPlanner.findUnconfirmedRemoval(job, registration);
+        conflict = conflict != null ? conflict : PositionPlanner.findConflict(job, registration);
         return conflict != null
                 ? conflict
                 : new OperatorConnections(
