@@ -28,6 +28,9 @@ whose snapshot included it, so the command now carries the count.
 **Tests.** The four expected failures are regular tests of `CoordinatorLossScenarioTest` now, with longer outages and older lists.
 `announcesNothingDuringLongOutageOfBackupsAndThenContinues` and `JobBackupTest` are new.
 
+`DiagnosisScenarioTest` required that a job keeps running while all coordinators are cut off from the storage nodes, which is this bug.
+With the same faults and times it now requires `STALLED`, and a diagnosis that names the same nodes: `LEADER_CUT_OFF`, since `LINK_DOWN` says that output flows.
+
 **Cost.**
 
 - While the leader reaches no storage node with a working disk, no job publishes, although the workers may reach them. Admin routes other than the status and the dashboard time out.

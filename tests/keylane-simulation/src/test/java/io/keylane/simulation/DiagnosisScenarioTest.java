@@ -188,12 +188,12 @@ class DiagnosisScenarioTest extends Scenario {
     }
 
     @Test
-    void namesCutOfAllCoordinatorsWhileOutputFlows() {
+    void namesCutOfAllCoordinatorsThatStopsCommits() {
         cluster.getNetwork()
                 .partition(cluster.getCoordinators().stream().map(Host::getName).toList(), STORAGE_NODES);
         runForSeconds(6);
-        assertCause(Cause.LINK_DOWN, getStatus().leader(), "storage-0", "storage-1", "storage-2");
-        assertThat(getStatus().jobState()).isEqualTo(JobState.RUNNING);
+        assertCause(Cause.LEADER_CUT_OFF, getStatus().leader(), "storage-0", "storage-1", "storage-2");
+        assertThat(getStatus().jobState()).isEqualTo(JobState.STALLED);
 
         cluster.getStorageNodes().forEach(Host::kill);
         runForSeconds(4);

@@ -17,6 +17,7 @@ public record Finding(Cause cause, List<String> nodes, String description) {
         FINISHED("Finished"),
         CONNECTOR_UNREACHABLE("Stuck"),
         STORAGE_QUORUM_LOST("Stuck"),
+        LEADER_CUT_OFF("Stuck"),
         SLOW_KEY("Slow"),
         FAILING("Failing"),
         STOPPING("Stopping"),

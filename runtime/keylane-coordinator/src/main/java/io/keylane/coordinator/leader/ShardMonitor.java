@@ -75,7 +75,11 @@ final class ShardMonitor {
                 awaitingRepairCount,
                 sharedHostCount,
                 findLostShards(job),
-                isLeaderCutOff);
+                isLeaderCutOff,
+                withoutQuorumCount > 0
+                        && nodes.stream().noneMatch(node -> storage.isAlive(node.endpoint()))
+                        && context.barrier.isAckOverdue(job.jobId())
+                        && storage.isReachedByWorkers(job));
     }
 
     private boolean hasRecentCheckpoint(JobRecord job) {

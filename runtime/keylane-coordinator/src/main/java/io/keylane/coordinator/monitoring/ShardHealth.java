@@ -12,6 +12,7 @@ import java.util.List;
  * @param sharedHostCount the shards with two replicas on one host
  * @param lostShards the shards of which no replica has the last completed checkpoint, in ascending order
  * @param isLeaderCutOff whether checkpoints complete although the leader hears no quorum
+ * @param isBackupCutOff whether the workers reach the nodes, but the leader reaches none that could sync a commit's backup
  */
 public record ShardHealth(
         int underReplicatedCount,
@@ -19,8 +20,9 @@ public record ShardHealth(
         int awaitingRepairCount,
         int sharedHostCount,
         List<Integer> lostShards,
-        boolean isLeaderCutOff) {
-    public static final ShardHealth HEALTHY = new ShardHealth(0, 0, 0, 0, List.of(), false);
+        boolean isLeaderCutOff,
+        boolean isBackupCutOff) {
+    public static final ShardHealth HEALTHY = new ShardHealth(0, 0, 0, 0, List.of(), false, false);
 
     public String describeMissingQuorum() {
         return "%d shards have fewer than %d available replicas".formatted(withoutQuorumCount, Placement.WRITE_QUORUM);

@@ -19,6 +19,15 @@ record StorageDiagnosis(StatusResponse status, ShardHealth shards, boolean isChe
         List<Finding> findings = new ArrayList<>();
         List<String> failedNodes = listNodes(node -> !node.describeFailure().isEmpty());
         List<String> laggingNodes = listNodes(node -> node.describeFailure().isEmpty() && node.laggingShardCount() > 0);
+        List<String> cutOffNames =
+                Stream.concat(Stream.of(status.leader()), failedNodes.stream()).toList();
+        if (shards.isBackupCutOff()) {
+            return List.of(Cause.LEADER_CUT_OFF.createFinding(
+                    cutOffNames,
+                    "No checkpoint completes: the leader '%s' is cut off from %s, which must sync the backup of each commit",
+                    status.leader(),
+                    NodeNames.formatNames(failedNodes)));
+        }
         if (!shards.lostShards().isEmpty()) {
             findings.add(Cause.STATE_LOST.createFinding(
                     laggingNodes,
@@ -42,8 +51,7 @@ record StorageDiagnosis(StatusResponse status, ShardHealth shards, boolean isChe
         }
         if (shards.isLeaderCutOff()) {
             findings.add(Cause.LINK_DOWN.createFinding(
-                    Stream.concat(Stream.of(status.leader()), failedNodes.stream())
-                            .toList(),
+                    cutOffNames,
                     "the leader '%s' is cut off from %s, but checkpoints complete",
                     status.leader(),
                     NodeNames.formatNames(failedNodes)));

@@ -95,7 +95,7 @@ class DiagnosisTest {
         assertThat(describeCondition()).isEqualTo("Healthy: 100,000 records/s");
         figures = Measurements.NONE;
         assertThat(describeCondition()).isEqualTo("Healthy: no new input");
-        shards = new ShardHealth(5, 0, 0, 0, List.of(), false);
+        shards = new ShardHealth(5, 0, 0, 0, List.of(), false, false);
         assertThat(describeCondition()).isEqualTo("Degraded: 5 shards are under-replicated; no new input");
     }
 

@@ -198,6 +198,10 @@ public final class StorageRegistry {
 
     /** {@code unreachableNodes} has one list for each worker of {@code job}. */
     void recordCutOffNodes(JobRecord job, List<List<String>> unreachableNodes) {
+        if (unreachableNodes.isEmpty()) {
+            cutOffNodes.remove(job.name());
+            return;
+        }
         cutOffNodes.put(
                 job.name(),
                 unreachableNodes.stream()
@@ -205,6 +209,11 @@ public final class StorageRegistry {
                         .flatMap(List::stream)
                         .filter(name -> unreachableNodes.stream().allMatch(names -> names.contains(name)))
                         .collect(Collectors.toSet()));
+    }
+
+    /** Returns whether the job has workers, and each node is reached by one of them. */
+    public boolean isReachedByWorkers(JobRecord job) {
+        return Set.of().equals(cutOffNodes.get(job.name()));
     }
 
     public Set<String> getCutOffNodes(JobRecord job) {

@@ -297,8 +297,10 @@ public final class WorkerExclusions {
     private void sendProbeTargets(JobRecord job, List<WorkerSession> sessions) {
         List<NodeEndpoint> peers =
                 sessions.stream().map(session -> session.endpoint).toList();
-        List<NodeEndpoint> storageNodes =
+        List<NodeEndpoint> liveNodes =
                 job.placement().nodes().stream().filter(storage::isAlive).toList();
+        // If the leader hears none, only the workers can tell whether they run.
+        List<NodeEndpoint> storageNodes = liveNodes.isEmpty() ? job.placement().nodes() : liveNodes;
         int targetsId = List.of(peers, storageNodes).hashCode();
         for (WorkerSession session : sessions) {
             if (session.health.targetsId != targetsId) {
