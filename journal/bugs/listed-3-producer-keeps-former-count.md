@@ -10,6 +10,8 @@ While any is unread, or new ones keep arriving, the job reads up to the boundary
 **What remains.** It is a sample, and it is periodic; `docs/operations/adding-partitions.md` lists the gaps. An exact check in each reader comes too late, because another task may already have committed the key's later record.
 An exact scan before the boundary is passed would read 5.5 minutes of the topic twice, and cannot see records that are written later. A merge after each addition breaks the promise that all tasks keep reading.
 
+`PartitionAdditionTest.failsToFindFormerCountOfCustomPartitionerBeforeProducerSwitches` shows one gap.
+
 **Test.** `PartitionAdditionTest.findsRecordsWithFormerCountBeyondBoundary`, `reportsProducerWithFormerCountWhileItWrites`; `AlignmentTest.mergesBeyondBoundaryUntilMergeFinishesIfProducerHasKeptFormerCount`, `startsMergeOnceWorkerFindsProducerWithFormerCount`.
 
 **Cost.** Three samples of up to 500 records per partition and boundary at each worker's start, and on one worker every 10 s for 5.5 minutes. A partitioner that moves keys by itself can cause a needless merge.
