@@ -72,7 +72,8 @@ public final class Backfill<T> {
         String replayName = state.getName() + "-replay";
         String historyName = state.getName() + "-history";
         List<String> names = history == null ? List.of(replayName) : List.of(replayName, historyName);
-        var options = new ReplaySource.Options(state, live.name(), names, startOffsets, maxRate);
+        List<Long> offsets = graph.getInterceptor().interceptBackfillOffsets(live.name(), startOffsets);
+        var options = new ReplaySource.Options(state, live.name(), names, offsets, maxRate);
         graph.reserveName(replayName);
         var read = new Operation.Read<>(replayName, new ReplaySource<>(live.source(), options));
         DataStream<T> replay = new DataStream<>(graph, graph.addNode(List.of(), read), null);

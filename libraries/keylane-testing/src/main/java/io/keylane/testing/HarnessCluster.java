@@ -3,6 +3,7 @@ package io.keylane.testing;
 import io.keylane.api.Job;
 import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.planning.CatalogPlanner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.engine.task.FunctionMeters;
@@ -153,7 +154,9 @@ final class HarnessCluster {
             RecoveryPoint point = runUntilNextCheckpoint();
             List<Object> progress =
                     List.of(point.positions(), Arrays.toString(point.keyGroupWatermarks()), countFinishedWork());
-            if (!progress.equals(lastProgress) || !connectors.isInputCovered(point.positions())) {
+            if (!progress.equals(lastProgress)
+                    || !connectors.isInputCovered(point.positions())
+                    || CatalogPlanner.hasExhaustedBackfill(Objects.requireNonNull(findJob()))) {
                 lastProgress = progress;
                 idleEpoch = point.checkpoint().epoch() + IDLE_CHECKPOINT_COUNT;
             } else if (point.publishedEpoch() >= idleEpoch) {

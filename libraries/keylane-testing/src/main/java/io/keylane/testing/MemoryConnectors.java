@@ -10,6 +10,8 @@ import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.graph.GraphInterceptor;
 import io.keylane.protocol.SourcePosition;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,10 @@ final class MemoryConnectors {
     /** Replaces each idle timeout in the engine's virtual time. {@link MemorySource} applies the job's own. */
     private static final Duration VIRTUAL_IDLE_TIMEOUT = Duration.ofMillis(80);
 
+    private static final String CONNECTOR_IDENTITY = "connector";
+
+    private record BackfillStart(String liveSourceName, List<Long> declaredOffsets) {}
+
     private final int partitionCount;
     private final long extraLeadMillis;
     private final JobErrors errors;
@@ -32,6 +38,9 @@ final class MemoryConnectors {
     private final Set<String> sourceNames = new TreeSet<>();
 
     private final Map<String, MemorySource> broadcastSources = new TreeMap<>();
+
+    /** A backfill keeps its offsets through restarts and upgrades. */
+    private final Map<BackfillStart, List<Long>> backfillOffsets = new HashMap<>();
 
     private int sinkCount;
 
@@ -103,8 +112,9 @@ final class MemoryConnectors {
         public <T> Source<T> interceptSource(String name, Source<T> source) {
             sourceNames.add(name);
             // The harness opens no connector, so any two of them may have the same input.
-            String identity =
-                    source.getClass().getEnclosingClass() == Placeholders.class ? "placeholder " + name : "connector";
+            String identity = source.getClass().getEnclosingClass() == Placeholders.class
+                    ? "placeholder " + name
+                    : CONNECTOR_IDENTITY;
             MemorySource replacement =
                     sources.computeIfAbsent(name, unused -> new MemorySource(identity, partitionCount, errors));
             replacement.setIdleTimeout(Duration.ZERO);
@@ -127,6 +137,17 @@ final class MemoryConnectors {
                     return (BroadcastUpdate<K, V>) record;
                 }
             };
+        }
+
+        /** The offsets of a deployed job are those of its topic, so its backfill replays all records in memory instead. */
+        @Override
+        public List<Long> interceptBackfillOffsets(String liveSourceName, List<Long> startOffsets) {
+            MemorySource live = getSource(liveSourceName);
+            return backfillOffsets.computeIfAbsent(
+                    new BackfillStart(liveSourceName, startOffsets),
+                    unused -> !live.hasIdentity(CONNECTOR_IDENTITY) || live.hasOffsets(startOffsets)
+                            ? startOffsets
+                            : Collections.nCopies(partitionCount, 0L));
         }
 
         @Override

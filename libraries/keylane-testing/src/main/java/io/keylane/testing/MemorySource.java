@@ -76,6 +76,20 @@ final class MemorySource implements Source<Object> {
         wakeReaders();
     }
 
+    boolean hasIdentity(String otherIdentity) {
+        return identity.equals(otherIdentity);
+    }
+
+    /** Returns whether each partition has reached its element of {@code offsets}, and each further partition is empty. */
+    boolean hasOffsets(List<Long> offsets) {
+        return offsets.size() <= partitions.size()
+                && IntStream.range(0, partitions.size())
+                        .allMatch(partition -> partition < offsets.size()
+                                ? offsets.get(partition)
+                                        <= partitions.get(partition).size()
+                                : partitions.get(partition).isEmpty());
+    }
+
     boolean isCovered(SourcePosition position) {
         return position.offset() == partitions.get(position.partition()).size();
     }

@@ -16,15 +16,22 @@ import org.jspecify.annotations.Nullable;
  * @param expiryLimit the highest watermark that any source partition has had before its end. No entry expires beyond it,
  *     so the end of bounded input deletes no state
  * @param reclaimProgress null if no checkpoint of this job has stored one
+ * @param readTimes by source, the event times of the records that the job has read, which no command lowers. It omits backfills, and
+ *     what release 0.4.0 has read
  */
 public record EventTimeState(
         List<OperatorEntry> operators,
         long expiryLimit,
-        @Nullable ReclaimProgress reclaimProgress) {
+        @Nullable ReclaimProgress reclaimProgress,
+        @Nullable Map<String, TimeRanges> readTimes) {
     public static final EventTimeState INITIAL = new EventTimeState(List.of(), Long.MIN_VALUE);
 
     public EventTimeState(List<OperatorEntry> operators, long expiryLimit) {
         this(operators, expiryLimit, null);
+    }
+
+    public EventTimeState(List<OperatorEntry> operators, long expiryLimit, @Nullable ReclaimProgress reclaimProgress) {
+        this(operators, expiryLimit, reclaimProgress, null);
     }
 
     /** The order of the constants is stored. */
@@ -82,6 +89,17 @@ public record EventTimeState(
         return Math.min(expiryLimit, Math.max(watermark, keyGroupWatermarks[keyGroup]));
     }
 
+    public EventTimeState withReadTimes(@Nullable Map<String, TimeRanges> newReadTimes) {
+        return new EventTimeState(operators, expiryLimit, reclaimProgress, newReadTimes);
+    }
+
+    /** Includes all times before the first recorded one, which a backfill or release 0.4.0 may have read. */
+    @Nullable
+    TimeRanges findReadTimes(String source) {
+        TimeRanges times = readTimes == null ? null : readTimes.get(source);
+        return times == null ? null : times.extendToPast();
+    }
+
     public boolean hasRemoval(String operator) {
         return operators.stream().anyMatch(entry -> entry.kind == Kind.REMOVAL && entry.operator.equals(operator));
     }
@@ -110,7 +128,7 @@ public record EventTimeState(
             }
         }
         entries.add(new OperatorEntry(raised.operator, raised.kind, watermarks));
-        return new EventTimeState(List.copyOf(entries), expiryLimit, reclaimProgress);
+        return new EventTimeState(List.copyOf(entries), expiryLimit, reclaimProgress, readTimes);
     }
 
     /** Returns a state in which {@code operatorNames} keep {@code keyGroupWatermarks} after the checkpoint's are reset. */
@@ -118,9 +136,12 @@ public record EventTimeState(
         long watermark =
                 Math.min(expiryLimit, Arrays.stream(keyGroupWatermarks).min().orElseThrow());
         EventTimeState state = reclaimProgress == null && watermark != Long.MIN_VALUE
-                ? new EventTimeState(operators, expiryLimit, ReclaimProgress.startAt(watermark))
+                ? new EventTimeState(operators, expiryLimit, ReclaimProgress.startAt(watermark), readTimes)
                 : new EventTimeState(
-                        operators, expiryLimit, reclaimProgress == null ? null : reclaimProgress.dropConfirmedOrigin());
+                        operators,
+                        expiryLimit,
+                        reclaimProgress == null ? null : reclaimProgress.dropConfirmedOrigin(),
+                        readTimes);
         for (String operator : operatorNames) {
             state = state.raiseWatermarks(new OperatorEntry(operator, Kind.EFFECTIVE, keyGroupWatermarks));
         }
@@ -135,7 +156,7 @@ public record EventTimeState(
                 ? Arrays.stream(keyGroupWatermarks).min().orElseThrow()
                 : state.reclaimProgress.watermark();
         return watermark == Long.MIN_VALUE
-                ? new EventTimeState(state.operators, state.expiryLimit, ReclaimProgress.UNCONFIRMED)
+                ? new EventTimeState(state.operators, state.expiryLimit, ReclaimProgress.UNCONFIRMED, state.readTimes)
                 : imported;
     }
 
@@ -158,7 +179,8 @@ public record EventTimeState(
         return new EventTimeState(
                 List.copyOf(entries),
                 Math.min(expiryLimit, maxWatermark),
-                reclaimProgress == null ? null : reclaimProgress.lowerTo(maxWatermark));
+                reclaimProgress == null ? null : reclaimProgress.lowerTo(maxWatermark),
+                readTimes);
     }
 
     /** Returns the state at a later checkpoint, which has {@code summary} and {@code keyGroupWatermarks}. */
@@ -182,7 +204,8 @@ public record EventTimeState(
                         .filter(entry -> entry.kind != Kind.EFFECTIVE || isAhead(entry, keyGroupWatermarks))
                         .toList(),
                 Math.max(expiryLimit, summary.highestSourceWatermark()),
-                summary.reclaimProgress() == null ? reclaimProgress : summary.reclaimProgress());
+                summary.reclaimProgress() == null ? reclaimProgress : summary.reclaimProgress(),
+                TimeRanges.mergeMaps(readTimes, summary.readTimes()));
     }
 
     private static boolean isAhead(OperatorEntry entry, long[] keyGroupWatermarks) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** All watermarks of a checkpoint: those of its partitions, its key groups and its operators. */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
@@ -36,6 +37,19 @@ public record JobWatermarks(List<SourcePosition> positions, long[] keyGroupWater
                         .toList(),
                 keyGroupWatermarks,
                 eventTime);
+    }
+
+    /** Returns the highest watermark at which the state of {@code operator} is expired in any key group. */
+    public long computeMaxExpiryWatermark(String operator) {
+        return IntStream.range(0, keyGroupWatermarks.length)
+                .mapToLong(keyGroup -> eventTime.getExpiryWatermark(operator, keyGroup, keyGroupWatermarks))
+                .reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    /** Returns the latest event time of which an entry of {@code schema} may have expired, or {@link Long#MIN_VALUE}. */
+    public long computeMaxExpiredEventTime(StateSchema schema) {
+        long expiry = schema.resolveTtlHistory().computeMaxExpiredTime(computeMaxExpiryWatermark(schema.operator()));
+        return OperatorTiming.subtractDelay(expiry, Math.max(0, schema.ttlMillis() - 1));
     }
 
     /** Returns watermarks of which none exceeds {@code maxWatermark} minus its operator's input delay in {@code catalog}. */

@@ -172,8 +172,7 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                                         mergeKeyFormats(stored, declared, StateSchema::keyFormat),
                                         mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat))
                                 .continueTtlHistory(stored, expiryWatermarks.applyAsLong(stored.operator()))
-                                .withMissedInput(
-                                        stored.missedInput() == null ? declared.missedInput() : stored.missedInput()));
+                                .continueMissedInput(stored));
                 newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
             }
         }
@@ -184,9 +183,12 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
         return new StateCatalog(schemas.stream().map(mapper).toList(), valueFormats, layoutVersion);
     }
 
-    /** Returns whether a state with the names of {@code schema} exists and is not removed. */
-    public boolean declaresState(StateSchema schema) {
-        return findStateId(selectStates(schemas), schema.operator(), schema.state()) >= 0;
+    /** Returns what the state with the names of {@code schema} has missed, or null if it is unknown or removed. */
+    public @Nullable MissedInput findMissedInput(StateSchema schema) {
+        int stateId = findStateId(schemas, schema.operator(), schema.state());
+        return stateId < 0 || schemas.get(stateId).isRemoved()
+                ? null
+                : schemas.get(stateId).resolveMissedInput();
     }
 
     /** Returns the backfills of the states that are not removed. */

@@ -222,9 +222,16 @@ public record StateSchema(
                 newMissedInput);
     }
 
-    /** Returns what {@code KeyContext.getMaxMissedEventTime} does. */
-    public long computeMaxMissedEventTime() {
-        return missedInput == null ? Long.MIN_VALUE : missedInput.computeMaxEventTime();
+    public MissedInput resolveMissedInput() {
+        return missedInput == null ? MissedInput.NONE : missedInput;
+    }
+
+    /** Returns this declaration with what {@code stored} has missed. */
+    StateSchema continueMissedInput(StateSchema stored) {
+        return stored.missedInput == null
+                ? this
+                : withMissedInput(
+                        missedInput == null ? stored.missedInput : missedInput.continueFrom(stored.missedInput));
     }
 
     /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */

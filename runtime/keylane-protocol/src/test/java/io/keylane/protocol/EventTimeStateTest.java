@@ -9,7 +9,7 @@ class EventTimeStateTest {
     @Test
     void comparesEntriesBehindLeadingPartitionFromFirstCheckpointOfThisRelease() {
         var earlierState = new EventTimeState(List.of(), 1000);
-        var summary = new EpochSummary(List.of(), 5000, List.of(), ReclaimProgress.INITIAL);
+        var summary = new EpochSummary(List.of(), 5000, List.of(), ReclaimProgress.INITIAL, null);
 
         EventTimeState state = earlierState.advanceTo(summary, new int[] {0}, new long[] {1000});
 

@@ -22,11 +22,14 @@ import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.stateclient.ClientSettings;
 import io.keylane.storage.StorageNode;
 import io.keylane.storage.latency.LatencyEnvironment;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.transfer.editor.StateEditor;
+import io.keylane.transfer.editor.WatermarkLowering;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -34,6 +37,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -204,6 +208,17 @@ final class CustomJobCluster implements Job {
                 && getJobRecord().hasAttemptCompletedCheckpoint()
                 && getJobRecord().recoveryPoint().positions().stream()
                         .allMatch(position -> position.offset() == input.getEndOffset(position.partition())));
+    }
+
+    WatermarkLowering.Result lowerWatermark(long watermark) {
+        SimulatedNode tool = simulation.startNode("tool");
+        var editor = new StateEditor(tool, COORDINATORS, getName(), null, ClientSettings.DEFAULT);
+        CompletableFuture<WatermarkLowering.Result> result = editor.startEdit()
+                .thenCompose(grant -> new WatermarkLowering(editor, grant, watermark).startLowering())
+                .thenCompose(lowered -> editor.finishEdit(new long[0]).thenApply(checkpoint -> lowered));
+        runUntil(result::isDone);
+        tool.crash();
+        return result.join();
     }
 
     void startStorageNode(String name) {

@@ -18,18 +18,13 @@ import io.keylane.api.window.Windows;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.format.Entries;
-import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
-import io.keylane.stateclient.ClientSettings;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import io.keylane.store.ScanRange;
 import io.keylane.store.StateStore;
-import io.keylane.transfer.editor.StateEditor;
-import io.keylane.transfer.editor.WatermarkLowering;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -90,7 +85,7 @@ class WatermarkScenarioTest {
         sendEvent(new Event("key", 100, ""));
         sendEvent(new Event("key", 101, "before"));
 
-        lowerWatermark(50);
+        cluster.lowerWatermark(50);
         sendEvent(new Event("key", 102, ""));
         sendEvent(new Event("key", 102, "after"));
 
@@ -112,7 +107,7 @@ class WatermarkScenarioTest {
         sendEvent(new Event("key", 100, ""));
         sendEvent(new Event("early", 8000, ""));
 
-        lowerWatermark(50);
+        cluster.lowerWatermark(50);
         sendEvent(new Event("key", furtherTimeMillis, ""));
         sendEvent(new Event("key", furtherTimeMillis, ""));
         sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
@@ -131,7 +126,7 @@ class WatermarkScenarioTest {
         sendEvent(new Event("key", 100, ""));
         sendEvent(new Event("early", earlyTimeMillis, ""));
 
-        assertThat(lowerWatermark(50).restoredEntryCount()).isZero();
+        assertThat(cluster.lowerWatermark(50).restoredEntryCount()).isZero();
         sendEvent(new Event("other", 999, ""));
         sendEvent(new Event("key", 999, ""));
         sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
@@ -145,7 +140,7 @@ class WatermarkScenarioTest {
         startChainedWindowWorker();
         sendEvent(new Event("early", WRONG_TIME_MILLIS, ""));
 
-        lowerWatermark(5000);
+        cluster.lowerWatermark(5000);
         sendEvent(new Event("key", 1500, ""));
         sendEvent(new Event("other", 2 * WRONG_TIME_MILLIS, ""));
 
@@ -158,7 +153,7 @@ class WatermarkScenarioTest {
         sendEvent(new Event("key", 1500, ""));
         sendEvent(new Event("early", WRONG_TIME_MILLIS, ""));
 
-        lowerWatermark(5000);
+        cluster.lowerWatermark(5000);
         sendEvent(new Event("other", 11_999, ""));
         sendEvent(new Event("key", 1500, ""));
         sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
@@ -178,7 +173,7 @@ class WatermarkScenarioTest {
         startWorker();
         sendEvent(new Event("early", WRONG_TIME_MILLIS, ""));
 
-        lowerWatermark(5000);
+        cluster.lowerWatermark(5000);
         sendEvent(new Event("key", 100, "after"));
 
         assertThat(cluster.getOutputs()).last().isEqualTo("after read null at 5000 read null at 2000");
@@ -198,7 +193,7 @@ class WatermarkScenarioTest {
         IntStream.range(2, 10).forEach(index -> sendEvent(new Event("other", 1000L * index, "")));
         sendEvent(new Event("early", WRONG_TIME_MILLIS, ""));
 
-        lowerWatermark(9000);
+        cluster.lowerWatermark(9000);
         sendEvent(new Event("key", 200, "after"));
 
         assertThat(cluster.getOutputs()).last().asString().endsWith(" read 0 at -21000");
@@ -212,7 +207,7 @@ class WatermarkScenarioTest {
         startWorker();
         IntStream.range(0, 40).forEach(index -> sendEvent(new Event("other", 101 + index, "")));
 
-        assertThat(lowerWatermark(50).restoredEntryCount()).isEqualTo(2);
+        assertThat(cluster.lowerWatermark(50).restoredEntryCount()).isEqualTo(2);
 
         sendEvent(new Event("key", 150, "after"));
         assertThat(cluster.getOutputs()).anyMatch(output -> output.startsWith("after read 100 "));
@@ -227,7 +222,7 @@ class WatermarkScenarioTest {
         startWorker();
         IntStream.range(0, 3).forEach(index -> sendEvent(new Event("other", WRONG_TIME_MILLIS + index, "")));
 
-        assertThat(lowerWatermark(50).restoredEntryCount()).isEqualTo(1);
+        assertThat(cluster.lowerWatermark(50).restoredEntryCount()).isEqualTo(1);
     }
 
     @Test
@@ -238,7 +233,7 @@ class WatermarkScenarioTest {
         startWorker();
         IntStream.range(1, 4).forEach(index -> sendEvent(new Event("other", WRONG_TIME_MILLIS + index, "")));
 
-        assertThat(lowerWatermark(50).restoredEntryCount()).isEqualTo(1);
+        assertThat(cluster.lowerWatermark(50).restoredEntryCount()).isEqualTo(1);
     }
 
     @Test
@@ -262,7 +257,7 @@ class WatermarkScenarioTest {
         sendEvent(new Event("key", 101, "read"));
         sendEvent(new Event("key", 102, "clear"));
 
-        lowerWatermark(50);
+        cluster.lowerWatermark(50);
 
         sendEvent(new Event("key", 103, "after"));
         assertThat(cluster.getOutputs()).contains("read []", "after []");
@@ -282,7 +277,7 @@ class WatermarkScenarioTest {
         IntStream.range(1, 10).forEach(index -> sendEvent(new Event("other", 1000L * index, "")));
         sendEvent(new Event("key", 10_000, "clear"));
 
-        lowerWatermark(50);
+        cluster.lowerWatermark(50);
 
         sendEvent(new Event("key", 103, "after"));
         assertThat(cluster.getOutputs()).last().asString().startsWith("after [] read ");
@@ -297,7 +292,7 @@ class WatermarkScenarioTest {
         cluster.disks.subList(0, lackingReplicaCount).forEach(WatermarkScenarioTest::deleteOnlyEntry);
         sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
 
-        lowerWatermark(50);
+        cluster.lowerWatermark(50);
 
         sendEvent(new Event("other", 101, ""));
         assertThat(cluster.disks).allMatch(disk -> disk.getStore().getEntryCount() == expectedEntryCount);
@@ -334,7 +329,7 @@ class WatermarkScenarioTest {
         IntStream.range(0, 10).forEach(second -> sendEvent(new Event("key", second * 1000L, "")));
         sendEvent(new Event("wrong", wrongTimeMillis, ""));
 
-        lowerWatermark(9000);
+        cluster.lowerWatermark(9000);
         LongStream.of(9500, 8000, 11_500, 3500, 15_000).forEach(time -> sendEvent(new Event("key", time, "")));
         sendEvent(new Event("last", WRONG_TIME_MILLIS, ""));
 
@@ -352,7 +347,7 @@ class WatermarkScenarioTest {
         startWorker();
         sendEvent(new Event("key", WRONG_TIME_MILLIS, "first"));
 
-        lowerWatermark(0);
+        cluster.lowerWatermark(0);
         sendEvent(new Event("key", 100, "first"));
         sendEvent(new Event("key", 200, "second"));
 
@@ -370,7 +365,7 @@ class WatermarkScenarioTest {
         sendEvent(new Event("key", 500, "same time"));
         sendEvent(new Event("key", 5000, "later"));
 
-        lowerWatermark(0);
+        cluster.lowerWatermark(0);
         sendEvent(new Event("key", 600, "after"));
 
         assertThat(listOutputs("after ")).containsExactlyInAnyOrder("before", "same time", "after");
@@ -434,17 +429,6 @@ class WatermarkScenarioTest {
                 .countRecords("second")
                 .map(result -> result.key() + " " + result.value());
         startWorker();
-    }
-
-    private WatermarkLowering.Result lowerWatermark(long watermark) {
-        SimulatedNode tool = cluster.simulation.startNode("tool");
-        var editor =
-                new StateEditor(tool, CustomJobCluster.COORDINATORS, cluster.getName(), null, ClientSettings.DEFAULT);
-        CompletableFuture<WatermarkLowering.Result> result = editor.startEdit()
-                .thenCompose(grant -> new WatermarkLowering(editor, grant, watermark).startLowering())
-                .thenCompose(lowered -> editor.finishEdit(new long[0]).thenApply(checkpoint -> lowered));
-        cluster.runUntil(result::isDone);
-        return result.join();
     }
 
     private void sendEvent(Event event) {

@@ -3,11 +3,12 @@ package io.keylane.gateway;
 import io.keylane.api.rolling.RollingQuery;
 import io.keylane.api.rolling.RollingState;
 import io.keylane.api.rolling.RollingValues;
-import io.keylane.protocol.message.LookupMessage.StateSelection;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.LookupMessage.PageRange;
 import io.keylane.stateclient.lookup.KeyState;
 import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.stateclient.lookup.LookupClient;
-import io.keylane.transfer.state.StateFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,29 +16,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads keys, and computes the values of their rolling states. Most need only the state's head. A tree node is read together with the
- * head: if that is unchanged, so is the tree, and otherwise the key is read again.
+ * Reads keys, and computes the values of their rolling states. Most need only the state's head. A key that needs tree nodes is read
+ * again with all nodes that it has needed so far, so each result is that of one checkpoint, however often the key changes.
  */
 record RollingLookups(LookupClient client, StateFormats formats, Executor executor) {
     /** {@code rollingValues} is by the index of the selected value state. */
     record KeyResult(KeyState state, Map<Integer, RollingValues> rollingValues) {}
 
-    private static final int MAX_READ_COUNT = 8;
+    /** Exceeds the depth of any tree by the reads in which the pages reach their largest size. */
+    private static final int MAX_READ_COUNT = 24;
+
+    private static final int MAX_PAGE_SIZE = 256;
 
     CompletableFuture<List<KeyResult>> readKeys(Lookup lookup) {
-        return readKeys(lookup, 1);
-    }
-
-    private CompletableFuture<List<KeyResult>> readKeys(Lookup lookup, int readCount) {
         return client.readKeys(lookup)
                 .thenComposeAsync(
                         states -> {
                             List<CompletableFuture<KeyResult>> results = new ArrayList<>(states.size());
                             for (KeyState state : states) {
-                                results.add(new KeyRead(lookup.keys().get(results.size()), state, readCount)
-                                        .resolveStates(0));
+                                results.add(resolveKey(lookup.keys().get(results.size()), state, 1, 1));
                             }
                             return joinFutures(results);
                         },
@@ -50,93 +50,70 @@ record RollingLookups(LookupClient client, StateFormats formats, Executor execut
                         unused -> futures.stream().map(CompletableFuture::join).toList());
     }
 
-    private final class KeyRead {
-        private final byte[] key;
-        private final KeyState state;
-        private final int readCount;
-        private final Map<Integer, RollingValues> values = new HashMap<>();
-
-        KeyRead(byte[] key, KeyState state, int readCount) {
-            this.key = key;
-            this.state = state;
-            this.readCount = readCount;
-        }
-
-        CompletableFuture<KeyResult> resolveStates(int firstIndex) {
-            int[] stateIds = state.selection().valueStateIds();
-            for (int index = firstIndex; index < stateIds.length; index++) {
-                StateFormat format = formats.getFormat(state.view(), stateIds[index]);
-                RollingState<?> rolling = RollingState.findOwner(format.state());
-                if (rolling != null && state.findValue(index) != null) {
-                    int nodeStateId = state.view()
-                            .getLayout()
-                            .catalog()
-                            .getStateId(format.schema().operator(), rolling.getNodeStateName());
-                    return runQuery(
-                            new RollingQuery(
-                                    rolling,
-                                    state.findValue(index),
-                                    state.getExpiryWatermark(stateIds[index]),
-                                    state.view()
-                                            .getLayout()
-                                            .catalog()
-                                            .schemas()
-                                            .get(stateIds[index])
-                                            .computeMaxMissedEventTime()),
-                            index,
-                            nodeStateId);
-                }
-            }
-            return CompletableFuture.completedFuture(new KeyResult(state, values));
-        }
-
-        private CompletableFuture<KeyResult> runQuery(RollingQuery query, int index, int nodeStateId) {
-            RollingValues found = query.findValues();
+    private CompletableFuture<KeyResult> resolveKey(byte[] key, KeyState state, int pageSize, int readCount) {
+        Map<Integer, RollingValues> values = new HashMap<>();
+        List<PageRange> missingPages = new ArrayList<>();
+        for (int index = 0; index < state.selection().valueStateIds().length; index++) {
+            RollingValues found = findValues(state, index, pageSize, missingPages);
             if (found != null) {
                 values.put(index, found);
-                return resolveStates(index + 1);
             }
-            int headStateId = state.selection().valueStateIds()[index];
-            List<byte[]> mapKeys = query.takeMissingKeys();
-            return joinFutures(mapKeys.stream()
-                            .map(mapKey -> client.readKeys(createLookup(
-                                    new StateSelection(new int[] {headStateId}, new int[] {nodeStateId}, 1, mapKey))))
-                            .toList())
-                    .thenComposeAsync(
-                            responses -> {
-                                for (int nodeIndex = 0; nodeIndex < mapKeys.size(); nodeIndex++) {
-                                    KeyState later = responses.get(nodeIndex).get(0);
-                                    if (!Arrays.equals(later.findValue(0), state.findValue(index))
-                                            || !query.isValidAt(later.getExpiryWatermark(headStateId))) {
-                                        return readAgain();
-                                    }
-                                    List<KeyState.Element> page =
-                                            later.getPage(0).elements();
-                                    byte[] mapKey = mapKeys.get(nodeIndex);
-                                    query.addNode(
-                                            mapKey,
-                                            !page.isEmpty()
-                                                            && Arrays.equals(
-                                                                    page.get(0).mapKey(), mapKey)
-                                                    ? page.get(0).value()
-                                                    : null);
-                                }
-                                return runQuery(query, index, nodeStateId);
-                            },
-                            executor);
         }
+        if (missingPages.isEmpty()) {
+            return CompletableFuture.completedFuture(new KeyResult(state, values));
+        } else if (readCount == MAX_READ_COUNT) {
+            throw new RequestException(
+                    RequestException.Code.UNAVAILABLE,
+                    "A rolling state has needed further nodes after each of %d reads".formatted(readCount));
+        }
+        var lookup = new Lookup(
+                state.view(), List.of(key), state.selection().addPages(missingPages), List.of(state.getCheckpoint()));
+        return client.readKeys(lookup)
+                .thenComposeAsync(
+                        states -> {
+                            KeyState later = states.get(0);
+                            // The windows of a busy key move on to later nodes between two reads.
+                            boolean hasChanged = !Arrays.equals(
+                                    later.result().cells(), state.result().cells());
+                            int nextPageSize = hasChanged ? Math.min(MAX_PAGE_SIZE, 2 * pageSize) : pageSize;
+                            return resolveKey(key, later, nextPageSize, readCount + 1);
+                        },
+                        executor);
+    }
 
-        private CompletableFuture<KeyResult> readAgain() {
-            if (readCount == MAX_READ_COUNT) {
-                throw new RequestException(
-                        RequestException.Code.UNAVAILABLE,
-                        "A rolling state has changed during each of %d reads".formatted(readCount));
+    /** Returns null unless the value state at {@code index} is a present rolling state, or after adding to {@code missingPages}. */
+    private @Nullable RollingValues findValues(KeyState state, int index, int pageSize, List<PageRange> missingPages) {
+        int stateId = state.selection().valueStateIds()[index];
+        RollingState<?> rolling =
+                RollingState.findOwner(formats.getFormat(state.view(), stateId).state());
+        byte[] head = rolling == null ? null : state.findValue(index);
+        if (rolling == null || head == null) {
+            return null;
+        }
+        StateCatalog catalog = state.view().getLayout().catalog();
+        StateSchema schema = catalog.schemas().get(stateId);
+        int nodeStateId = catalog.getStateId(schema.operator(), rolling.getNodeStateName());
+        var query = new RollingQuery(
+                rolling,
+                head,
+                state.view().getExpiryWatermark(schema.operator(), state.shard()),
+                state.getExpiryWatermark(stateId),
+                schema.resolveMissedInput()::computeMaxEventTime);
+        for (int page = state.selection().collectionStateIds().length;
+                page < state.selection().countPages();
+                page++) {
+            PageRange range = state.selection().getPage(page);
+            if (range.stateId() == nodeStateId) {
+                // The first node is absent or expired, unless the page has it.
+                query.addNode(range.start(), null);
+                state.getPage(page).elements().forEach(node -> query.addNode(node.mapKey(), node.value()));
             }
-            return readKeys(createLookup(state.selection()), readCount + 1).thenApply(results -> results.get(0));
         }
-
-        private Lookup createLookup(StateSelection selection) {
-            return new Lookup(state.view(), List.of(key), selection, List.of(state.getCheckpoint()));
+        RollingValues values = query.findValues();
+        if (values == null) {
+            query.listPageStarts(pageSize)
+                    .forEach(start -> missingPages.add(new PageRange(nodeStateId, start, pageSize)));
         }
+        return values;
     }
 }

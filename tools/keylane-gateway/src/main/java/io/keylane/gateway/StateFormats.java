@@ -69,6 +69,7 @@ final class StateFormats {
         }
         try {
             StateFormat format = StateFormat.getCompleteFormat(graph, catalog, stateId);
+            checkWindows(format.schema(), catalog.schemas().get(stateId));
             return () -> format;
         } catch (StartupException refusal) {
             return () -> {
@@ -76,6 +77,24 @@ final class StateFormats {
                         Code.INCOMPATIBLE_FORMAT,
                         "Restart the gateway with the job's current version. " + refusal.getMessage());
             };
+        }
+    }
+
+    /** The gateway computes the values of a rolling state, and what has expired, from its own declaration. */
+    private static void checkWindows(StateSchema declared, StateSchema stored) {
+        List<Long> windowMillis = declared.resolveMissedInput().windowMillis();
+        List<Long> storedWindowMillis = stored.resolveMissedInput().windowMillis();
+        if (windowMillis != null
+                && (declared.ttlMillis() != stored.ttlMillis()
+                        || (storedWindowMillis != null && !storedWindowMillis.equals(windowMillis)))) {
+            throw new StartupException(
+                    "Rolling state '%s' has windowMillis=%s and ttlMillis=%d, but windowMillis=%s and ttlMillis=%d in the checkpoint"
+                            .formatted(
+                                    stored.state(),
+                                    windowMillis,
+                                    declared.ttlMillis(),
+                                    storedWindowMillis == null ? "unknown" : storedWindowMillis,
+                                    stored.ttlMillis()));
         }
     }
 }

@@ -125,10 +125,11 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     }
 
     /**
-     * Returns the highest event time that the sources read without the rolling state whose head is {@code state}, or {@link
-     * Long#MIN_VALUE}. It is {@link Long#MAX_VALUE} until the state's backfill has finished.
+     * Bounds the event times of the records up to {@code endTimeMillis} that the rolling state whose head is {@code state} lacks, apart from
+     * those that {@link #getExpiryWatermark} covers. It is {@link Long#MIN_VALUE} if there are none, and {@link Long#MAX_VALUE} only until the
+     * state's backfill has finished.
      */
-    default long getMaxMissedEventTime(State<?> state) {
+    default long getMaxMissedEventTime(State<?> state, long endTimeMillis) {
         return Long.MIN_VALUE;
     }
 

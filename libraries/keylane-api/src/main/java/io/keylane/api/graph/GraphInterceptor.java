@@ -19,6 +19,10 @@ public interface GraphInterceptor {
         return source;
     }
 
+    default List<Long> interceptBackfillOffsets(String liveSourceName, List<Long> startOffsets) {
+        return startOffsets;
+    }
+
     default Duration interceptIdleTimeout(List<String> sourceNames, Duration idleTimeout) {
         return idleTimeout;
     }

@@ -57,10 +57,6 @@ final class KeyHistory {
         }
     }
 
-    boolean isWindowStartExpired(long endTime) {
-        return state.computeEarliestStart(endTime) < expiredTime;
-    }
-
     boolean isExpired(long timeMillis) {
         return timeMillis <= expiredTime;
     }

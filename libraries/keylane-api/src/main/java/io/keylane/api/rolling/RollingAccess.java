@@ -30,7 +30,7 @@ public final class RollingAccess<T> {
     public <O> void addRecord(T record, KeyContext<O> context, RollingCallback<O> callback) {
         long timeMillis = state.eventTimeMillis.applyAsLong(record);
         computeValues(createPoint(record, timeMillis, context), timeMillis, context, (values, next) -> {
-            if (!values.isComplete() && getHistory(next).isWindowStartExpired(timeMillis)) {
+            if (!values.isComplete() && isLate(timeMillis, next)) {
                 next.countRecord(RecordOutcome.LATE);
             }
             callback.run(values, next);
@@ -51,7 +51,13 @@ public final class RollingAccess<T> {
     }
 
     boolean isBackfilling(KeyContext<?> context) {
-        return context.getMaxMissedEventTime(state.head) == Long.MAX_VALUE;
+        return context.getMaxMissedEventTime(state.head, Long.MIN_VALUE) == Long.MAX_VALUE;
+    }
+
+    /** The expiry watermark is ahead of the watermark after a longer TTL, and behind it at the end of input. */
+    private boolean isLate(long timeMillis, KeyContext<?> context) {
+        long watermark = Math.min(context.getWatermark(), context.getExpiryWatermark(state.head));
+        return state.computeEarliestStart(timeMillis) < state.computeExpiredTime(watermark);
     }
 
     /** Passes the values of the windows that end at {@code timeMillis} to {@code callback}. */
@@ -91,7 +97,8 @@ public final class RollingAccess<T> {
         } else {
             writeChanges(context);
             callback.run(
-                    current.computeValues(timeMillis, windows, context.getMaxMissedEventTime(state.head)), context);
+                    current.computeValues(timeMillis, windows, context.getMaxMissedEventTime(state.head, timeMillis)),
+                    context);
         }
     }
 

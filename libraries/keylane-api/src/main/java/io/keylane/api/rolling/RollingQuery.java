@@ -1,41 +1,58 @@
 package io.keylane.api.rolling;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a key's values from its stored bytes, for tools that read state outside a job. Not thread-safe. */
 public final class RollingQuery {
     private final RollingState<?> state;
     private final KeyHistory history;
-    private final long expiryWatermark;
     private final long maxMissedEventTime;
     private final long timeMillis;
 
-    /** The windows end just after the watermark, or at the key's latest record if that is later. */
+    /**
+     * The windows end just after {@code watermark}, or at the key's latest record if that is later.
+     *
+     * @param expiryWatermark see {@code KeyContext.getExpiryWatermark}
+     * @param maxMissedEventTime see {@code KeyContext.getMaxMissedEventTime}
+     */
     public RollingQuery(
-            RollingState<?> state, byte @Nullable [] headBytes, long expiryWatermark, long maxMissedEventTime) {
+            RollingState<?> state,
+            byte @Nullable [] headBytes,
+            long watermark,
+            long expiryWatermark,
+            LongUnaryOperator maxMissedEventTime) {
         this.state = state;
-        this.expiryWatermark = expiryWatermark;
-        this.maxMissedEventTime = maxMissedEventTime;
         history = new KeyHistory(
                 state,
                 headBytes == null ? null : state.head.getValueSerializer().fromBytes(headBytes),
                 expiryWatermark);
-        timeMillis = Math.max(expiryWatermark + 1, history.head.getLatestTime());
+        timeMillis = Math.max(watermark + 1, history.head.getLatestTime());
+        this.maxMissedEventTime = maxMissedEventTime.applyAsLong(timeMillis);
     }
 
-    /** Returns null if it needs the nodes of {@link #takeMissingKeys}. */
+    /** Returns null if it needs the nodes of {@link #listPageStarts}. */
     public @Nullable RollingValues findValues() {
         List<List<Span>> windows = history.findWindowSpans(timeMillis);
         return windows == null ? null : history.computeValues(timeMillis, windows, maxMissedEventTime);
     }
 
-    /** Returns serialized map keys of the state {@link RollingState#getNodeStateName}. */
-    public List<byte[]> takeMissingKeys() {
-        List<byte[]> mapKeys = history.getTree().missingIds.stream()
-                .map(state.nodes.getKeySerializer()::toBytes)
-                .toList();
-        history.getTree().missingIds.clear();
+    /**
+     * Returns the serialized map keys of the missing nodes in the state {@link RollingState#getNodeStateName}. It omits those that the
+     * {@code pageSize} entries from an earlier one probably include.
+     */
+    public List<byte[]> listPageStarts(int pageSize) {
+        List<byte[]> mapKeys = new ArrayList<>();
+        long nextNumber = 0;
+        for (long nodeId : new TreeSet<>(history.getTree().missingIds)) {
+            if (NodeIds.getNumber(nodeId) >= nextNumber) {
+                mapKeys.add(state.nodes.getKeySerializer().toBytes(nodeId));
+                nextNumber = NodeIds.getNumber(nodeId) + pageSize / 2;
+            }
+        }
         return mapKeys;
     }
 
@@ -48,11 +65,5 @@ public final class RollingQuery {
                         value == null
                                 ? List.of()
                                 : state.nodes.getValueSerializer().fromBytes(value));
-    }
-
-    /** Returns whether all nodes that this query needs still exist at {@code laterWatermark}. */
-    public boolean isValidAt(long laterWatermark) {
-        return laterWatermark == expiryWatermark
-                || state.computeExpiredTime(laterWatermark) <= state.computeEarliestStart(timeMillis);
     }
 }

@@ -85,6 +85,11 @@ public final class RollingState<T> {
         return nodes.getName();
     }
 
+    /** For tools: returns the windows in ascending order. */
+    public List<Long> listWindowMillis() {
+        return Arrays.stream(windowMillis).boxed().toList();
+    }
+
     /** Returns the result for {@link KeyedFunction#getStates}: the states that store this one, and {@code otherStates}. */
     public List<State<?>> getStates(State<?>... otherStates) {
         return Stream.concat(Stream.<State<?>>of(head, nodes), Stream.of(otherStates))

@@ -25,7 +25,7 @@ public final class RollingValues {
         return timeMillis;
     }
 
-    /** Returns false if a window may lack records that have expired, or that the job read before the state was added and no finished backfill has supplied. */
+    /** Returns false if a window may lack records that have expired at any watermark, or that the job read without the state and no finished backfill has supplied. */
     public boolean isComplete() {
         return isComplete;
     }

@@ -146,7 +146,9 @@ public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<
         StateFuture<Extent> ownExtent = reader.read(own.extent);
         StateFuture<Extent> otherExtent = reader.read(other.extent);
         return context -> {
-            if (Math.addExact(timeMillis, lateness.toMillis()) <= context.getExpiryWatermark(other.records)) {
+            // The expiry watermark is ahead of the watermark after a longer TTL, and behind it at the end of input.
+            long watermark = Math.min(context.getWatermark(), context.getExpiryWatermark(other.records));
+            if (Math.addExact(timeMillis, lateness.toMillis()) <= watermark) {
                 context.countRecord(RecordOutcome.LATE);
             }
             Extent extent =

@@ -7,6 +7,7 @@ import io.keylane.coordinator.state.RecoveryPoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.ShardCommits;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.LookupMessage.JobLayout;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
@@ -72,7 +73,11 @@ final class LookupSubscribers {
                 context.state.getIdentity().historyId(),
                 job.jobId(),
                 job.placement().version(),
-                job.getCompleted().attempt());
+                job.getCompleted().attempt(),
+                job.storedCatalog().schemas().stream()
+                        .map(StateSchema::missedInput)
+                        .toList()
+                        .hashCode());
         JobLayout layout = version.equals(subscription.knownVersion())
                 ? null
                 : new JobLayout(job.instanceId(), job.storedCatalog(), job.placement());

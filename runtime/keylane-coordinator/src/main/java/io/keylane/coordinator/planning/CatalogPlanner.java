@@ -5,6 +5,7 @@ import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.MissedInput;
 import io.keylane.protocol.MissedInput.Backfill;
 import io.keylane.protocol.MissedInputTracker;
@@ -14,6 +15,7 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the catalog of the next attempt, with the input that its rolling states have missed and the progress of their backfills. */
@@ -24,18 +26,26 @@ public final class CatalogPlanner {
         StateCatalog stored = job.storedCatalog();
         StateCatalog catalog = stored.withSchemas(declared, job.recoveryPoint()::computeMaxExpiryWatermark);
         if (!job.getCompleted().equals(CheckpointId.INITIAL) || job.isImported()) {
+            JobWatermarks watermarks = job.recoveryPoint().getWatermarks();
+            List<SourcePosition> readPositions = job.listCheckpointedPositions().stream()
+                    .filter(position -> !attempt.addedSources().contains(position.source()))
+                    .toList();
             catalog = new MissedInputTracker(
-                            job.recoveryPoint().getWatermarks(),
+                            new JobWatermarks(readPositions, watermarks.keyGroupWatermarks(), watermarks.eventTime()),
                             MissedInputTracker.findMaxOutOfOrderness(stored),
                             nowMillis)
-                    .markAddedStates(catalog, schema -> !stored.declaresState(schema));
+                    .markMissedInput(
+                            catalog,
+                            stored::findMissedInput,
+                            attempt.partitions().stream()
+                                    .map(assigned -> assigned.position().source())
+                                    .collect(Collectors.toSet()));
         }
         return catalog.mapSchemas(schema -> {
             MissedInput missed = schema.missedInput();
             return missed == null || missed.backfill() == null
                     ? schema
-                    : schema.withMissedInput(
-                            new MissedInput(missed.maxEventTime(), advanceBackfill(job, attempt, missed.backfill())));
+                    : schema.withMissedInput(missed.withBackfill(advanceBackfill(job, attempt, missed.backfill())));
         });
     }
 
@@ -70,11 +80,11 @@ public final class CatalogPlanner {
                     .sorted(Comparator.comparingInt(SourcePosition::partition))
                     .map(position -> new EndOffset(position.identity(), position.offset(), position.hasEnded()))
                     .toList();
-            return new Backfill(backfill.sources(), backfill.liveSource(), endOffsets, false);
+            return backfill.withProgress(endOffsets, false);
         }
         // After an unaligned checkpoint, some of the records are only in the exchange log.
         return isExhausted(job, backfill) && job.recoveryPoint().isAligned()
-                ? new Backfill(backfill.sources(), backfill.liveSource(), List.of(), true)
+                ? backfill.withProgress(List.of(), true)
                 : backfill;
     }
 

@@ -2,6 +2,7 @@ package io.keylane.coordinator.state;
 
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.MissedInputTracker;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
@@ -158,6 +159,11 @@ final class JobUpdater implements Change.JobUpdate.Handler {
     @Override
     public void handleCommitEdit(Change.CommitEdit commit) {
         editProgress = commit.progress();
+        if (commit.maxWatermark() != null) {
+            storedCatalog = MissedInputTracker.markExpiredInput(
+                    storedCatalog, recoveryPoint.getWatermarks(), commit.maxWatermark());
+            catalog = storedCatalog;
+        }
         recoveryPoint = recoveryPoint.advanceTo(commit, storedCatalog);
         decidedEpoch = commit.checkpoint().epoch();
     }

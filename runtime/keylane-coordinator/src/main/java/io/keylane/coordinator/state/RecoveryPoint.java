@@ -199,10 +199,7 @@ public record RecoveryPoint(
 
     /** Returns the highest watermark at which the state of {@code operator} is expired in any key group. */
     public long computeMaxExpiryWatermark(String operator) {
-        EventTimeState state = getEventTime();
-        return IntStream.range(0, keyGroupWatermarks.length)
-                .mapToLong(keyGroup -> state.getExpiryWatermark(operator, keyGroup, keyGroupWatermarks))
-                .reduce(Long.MIN_VALUE, Math::max);
+        return getWatermarks().computeMaxExpiryWatermark(operator);
     }
 
     public JobWatermarks getWatermarks() {

@@ -73,7 +73,8 @@ public final class StoredFragmentWatermarks {
                 }
             }
         }
-        EventTimeState raised = new EventTimeState(state.operators(), expiryLimit, state.reclaimProgress());
+        EventTimeState raised =
+                new EventTimeState(state.operators(), expiryLimit, state.reclaimProgress(), state.readTimes());
         for (Map.Entry<Integer, long[]> entry : watermarksByOperatorId.entrySet()) {
             raised = raised.raiseWatermarks(new EventTimeState.OperatorEntry(
                     catalog.schemas().get(entry.getKey()).operator(), EventTimeState.Kind.EFFECTIVE, entry.getValue()));

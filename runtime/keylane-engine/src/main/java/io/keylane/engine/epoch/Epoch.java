@@ -7,6 +7,7 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.timer.TimerChanges;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.TimeRanges;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class Epoch {
     private @Nullable TimerCursor endCursor;
     private List<SourcePosition> positions = List.of();
     private long highestSourceWatermark = Long.MIN_VALUE;
+    private Map<String, TimeRanges> readTimes = Map.of();
     private int pendingCount;
     private int appendCount;
 
@@ -131,6 +133,15 @@ public final class Epoch {
 
     public List<SourcePosition> getPositions() {
         return positions;
+    }
+
+    /** See {@link io.keylane.protocol.EpochSummary}. */
+    public void setReadTimes(Map<String, TimeRanges> timesBySource) {
+        readTimes = timesBySource;
+    }
+
+    public Map<String, TimeRanges> getReadTimes() {
+        return readTimes;
     }
 
     public long getHighestSourceWatermark() {

@@ -193,8 +193,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     @Override
-    public long getMaxMissedEventTime(State<?> state) {
-        return getInvocation().key.operator.getBoundState(state).maxMissedEventTime();
+    public long getMaxMissedEventTime(State<?> state, long endTimeMillis) {
+        return getInvocation().key.operator.getBoundState(state).missedInput().computeMaxEventTime(endTimeMillis);
     }
 
     @Override

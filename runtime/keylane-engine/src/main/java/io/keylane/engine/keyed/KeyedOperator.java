@@ -10,6 +10,7 @@ import io.keylane.api.temporal.OrderingFunction;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.MissedInput;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.TtlHistory;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ public final class KeyedOperator {
             Serializer<V> valueSerializer,
             @Nullable Serializer<?> mapKeySerializer,
             TtlHistory ttl,
-            long maxMissedEventTime) {
+            MissedInput missedInput) {
         @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
         Serializer<Object> getMapKeySerializer() {
             return (Serializer<Object>) Objects.requireNonNull(mapKeySerializer);
@@ -127,6 +128,6 @@ public final class KeyedOperator {
                 catalog.bindSerializer(stateId, state.getValueSerializer()),
                 state instanceof MapState<?, ?> map ? catalog.bindMapKeySerializer(stateId, map) : null,
                 catalog.schemas().get(stateId).resolveTtlHistory(),
-                catalog.schemas().get(stateId).computeMaxMissedEventTime());
+                catalog.schemas().get(stateId).resolveMissedInput());
     }
 }

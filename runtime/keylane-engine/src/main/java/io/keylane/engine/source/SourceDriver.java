@@ -18,6 +18,7 @@ import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.AlignmentPlan;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.TimeRanges;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.runtime.EventLoop;
@@ -25,7 +26,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -211,6 +214,7 @@ public final class SourceDriver {
             input.pollBudget.finishPoll(polledCount);
             if (polledCount > 0) {
                 recordCount += polledCount;
+                input.recordUntimedPoll(this::computeClockLimit);
                 return true;
             }
         }
@@ -219,6 +223,7 @@ public final class SourceDriver {
 
     public void observeEventTime(long eventTimeMillis, long maxOutOfOrdernessMillis) {
         SourcePartition state = getCurrentInput().getCurrentPartition();
+        state.readTimes.addTime(eventTimeMillis);
         if (isFutureDated(eventTimeMillis)) {
             countRecord(RecordOutcome.FUTURE_DATED);
         } else if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
@@ -298,6 +303,9 @@ public final class SourceDriver {
         epoch.setPositions(
                 Stream.concat(positions.stream(), unreadPositions.stream()).toList(),
                 partitions.stream().mapToLong(state -> state.watermark).max().orElse(Long.MIN_VALUE));
+        Map<String, TimeRanges> readTimes = new TreeMap<>();
+        inputs.forEach(input -> input.addReadTimes(readTimes));
+        epoch.setReadTimes(readTimes);
         epoch = nextEpoch;
     }
 
@@ -363,9 +371,13 @@ public final class SourceDriver {
         return Objects.requireNonNull(currentInput);
     }
 
+    private long computeClockLimit() {
+        return Math.min(clock.getProcessingTime(), Long.MAX_VALUE - maxLeadMillis) + maxLeadMillis;
+    }
+
     private boolean isFutureDated(long eventTimeMillis) {
         if (eventTimeMillis > maxEventTimeMillis) {
-            maxEventTimeMillis = Math.min(clock.getProcessingTime(), Long.MAX_VALUE - maxLeadMillis) + maxLeadMillis;
+            maxEventTimeMillis = computeClockLimit();
         }
         return eventTimeMillis > maxEventTimeMillis;
     }

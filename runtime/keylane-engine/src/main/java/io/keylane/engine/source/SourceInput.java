@@ -6,10 +6,12 @@ import io.keylane.api.function.Output;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.RecordLocation;
+import io.keylane.protocol.TimeRanges;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ final class SourceInput implements SourceOutput<Object> {
 
     /** In records per second; 0 unless the source belongs to a backfill. */
     int backfillRate;
+
+    /** Bounds the event times of the records that were read without {@code withEventTime}. */
+    private long maxUntimedMillis = Long.MIN_VALUE;
 
     volatile @Nullable SourceReader<Object> reader;
 
@@ -200,6 +205,24 @@ final class SourceInput implements SourceOutput<Object> {
                 () -> state.hasEnded ? -1 : getReader().getResponseCount(partition),
                 () -> !state.hasEnded && getReader().hasUnreadInput(partition),
                 idleTimeout);
+    }
+
+    /** Adds the event times that were read so far, unless the source belongs to a backfill. */
+    void addReadTimes(Map<String, TimeRanges> timesBySource) {
+        TimeRanges times = TimeRanges.coverPast(maxUntimedMillis);
+        for (SourcePartition state : partitions.values()) {
+            times = times.addTimes(state.readTimes.getTimes());
+        }
+        if (backfillRate == 0 && !times.ranges().isEmpty()) {
+            timesBySource.put(operation.name(), times);
+        }
+    }
+
+    /** Bounds the times of the last poll's records by {@code clockLimit}, if the source has no event time. */
+    void recordUntimedPoll(LongSupplier clockLimit) {
+        if (!preview.hasEventTime()) {
+            maxUntimedMillis = Math.max(maxUntimedMillis, clockLimit.getAsLong());
+        }
     }
 
     /** Returns the partition of the record that is being emitted. */

@@ -29,6 +29,8 @@ final class SourcePartition {
     /** The records whose event time could move the watermark. Others do not keep the partition from becoming idle. */
     long eventCount;
 
+    final ReadTimes readTimes = new ReadTimes();
+
     /** The end of the partition does not change it. */
     long watermark = Long.MIN_VALUE;
 

@@ -101,7 +101,8 @@ final class TaskState {
                 watermarks.describeWatermarks(operators, cursor, isLastFragment),
                 epoch.getHighestSourceWatermark(),
                 counter.finishEpoch(epoch),
-                watermarks.getReclaimProgress());
+                watermarks.getReclaimProgress(),
+                epoch.getReadTimes());
         onDrainedEpoch.accept(new TaskCheckpoint(
                 epoch.getNumber(),
                 epoch.getPositions(),

@@ -123,7 +123,7 @@ class OperatorWatermarksTest {
         for (long watermark = firstWatermark; watermark <= firstWatermark + 100; watermark++) {
             watermarks.raiseExpiryLimit(watermark);
             watermarks.advanceReclaimLimit(0);
-            var summary = new EpochSummary(List.of(), watermark, List.of(), watermarks.getReclaimProgress());
+            var summary = new EpochSummary(List.of(), watermark, List.of(), watermarks.getReclaimProgress(), null);
             state = state.advanceTo(summary, OWNERS, new long[] {watermark});
         }
         return watermarks.advanceReclaimLimit(0);

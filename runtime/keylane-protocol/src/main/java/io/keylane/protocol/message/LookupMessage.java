@@ -6,6 +6,7 @@ import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.StateCatalog;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,15 @@ import org.jspecify.annotations.Nullable;
  * from the storage nodes. Nothing that it sends changes a node's data, or counts as a commit notice.
  */
 public sealed interface LookupMessage extends Message {
-    /** Two equal versions have the same {@link JobLayout}. {@code attempt} is that of the last completed checkpoint. */
-    record LayoutVersion(long historyId, int jobId, int placementVersion, int attempt) {
+    /**
+     * Two equal versions have the same {@link JobLayout}. {@code attempt} is that of the last completed checkpoint.
+     * Within an attempt, only a lowered watermark changes the catalog, and with it {@code missedInputHash}.
+     */
+    record LayoutVersion(long historyId, int jobId, int placementVersion, int attempt, int missedInputHash) {
+        public LayoutVersion(long historyId, int jobId, int placementVersion, int attempt) {
+            this(historyId, jobId, placementVersion, attempt, 0);
+        }
+
         public boolean hasSameJob(LayoutVersion other) {
             return historyId == other.historyId && jobId == other.jobId;
         }
@@ -67,8 +75,36 @@ public sealed interface LookupMessage extends Message {
         }
     }
 
+    /** Up to {@code size} entries of one collection, from the map key {@code start} on. */
+    record PageRange(int stateId, byte[] start, int size) {}
+
     /** The states to read. Each collection yields up to {@code pageSize} entries, from the map key {@code pageStart} on. */
-    record StateSelection(int[] valueStateIds, int[] collectionStateIds, int pageSize, byte[] pageStart) {}
+    record StateSelection(
+            int[] valueStateIds, int[] collectionStateIds, int pageSize, byte[] pageStart, List<PageRange> extraPages) {
+        public StateSelection(int[] valueStateIds, int[] collectionStateIds, int pageSize, byte[] pageStart) {
+            this(valueStateIds, collectionStateIds, pageSize, pageStart, List.of());
+        }
+
+        public StateSelection addPages(List<PageRange> pages) {
+            return new StateSelection(
+                    valueStateIds,
+                    collectionStateIds,
+                    pageSize,
+                    pageStart,
+                    Stream.concat(extraPages.stream(), pages.stream()).toList());
+        }
+
+        public int countPages() {
+            return collectionStateIds.length + extraPages.size();
+        }
+
+        /** The pages of the collections precede {@code extraPages}. */
+        public PageRange getPage(int index) {
+            return index < collectionStateIds.length
+                    ? new PageRange(collectionStateIds[index], pageStart, pageSize)
+                    : extraPages.get(index - collectionStateIds.length);
+        }
+    }
 
     /** Reads all selected states of one key at one checkpoint, which is {@code floor} or a later one. With {@code checksStagedSegments}, the result may be final. */
     record KeyQuery(
@@ -103,7 +139,7 @@ public sealed interface LookupMessage extends Message {
     record EntryPage(byte[] entries, boolean isLast) {}
 
     /**
-     * If the status is OK, it has one cell per selected value state and one page per selected collection.
+     * If the status is OK, it has one cell per selected value state and each selected page.
      *
      * @param isFinal whether it is also the result at each later checkpoint whose segment the replica has
      */

@@ -37,7 +37,7 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
                 : null;
     }
 
-    /** Returns the page of the state at {@code index} of the selection's collections. */
+    /** Returns the page at {@code index} of the selection. */
     public ElementPage getPage(int index) {
         EntryPage page = result.pages().get(index);
         List<Element> elements = new ArrayList<>();
@@ -48,7 +48,7 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
             ByteReader key = new ByteReader(page.entries(), cursor.getKeyOffset(), cursor.getKeyLength());
             StorageKeys.skipStatePrefix(key);
             mapKey = key.readBytes(key.getRemainingBytes());
-            if (isLive(cursor, selection.collectionStateIds()[index])) {
+            if (isLive(cursor, selection.getPage(index).stateId())) {
                 elements.add(new Element(
                         mapKey, Arrays.copyOfRange(page.entries(), cursor.getValueOffset(), entries.getPosition())));
             }

@@ -90,9 +90,7 @@ public final class LookupService {
         long readCount = 0;
         for (KeyQuery query : request.queries()) {
             StateSelection selection = query.selection();
-            readCount += Math.max(
-                    1,
-                    selection.valueStateIds().length + (long) READS_PER_PAGE * selection.collectionStateIds().length);
+            readCount += Math.max(1, selection.valueStateIds().length + (long) READS_PER_PAGE * selection.countPages());
         }
         return readCount;
     }

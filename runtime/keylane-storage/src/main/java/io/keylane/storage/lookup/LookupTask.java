@@ -9,6 +9,7 @@ import io.keylane.protocol.message.LookupMessage.EntryPage;
 import io.keylane.protocol.message.LookupMessage.KeyQuery;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
 import io.keylane.protocol.message.LookupMessage.KeyStatus;
+import io.keylane.protocol.message.LookupMessage.PageRange;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
@@ -191,8 +192,9 @@ final class LookupTask {
             }
         }
         List<EntryPage> pages = new ArrayList<>();
-        for (int stateId : selection.collectionStateIds()) {
-            EntryPage page = scanPage(read, stateId, selection.pageStart(), selection.pageSize());
+        for (int index = 0; index < selection.countPages(); index++) {
+            PageRange range = selection.getPage(index);
+            EntryPage page = scanPage(read, range.stateId(), range.start(), range.size());
             isTooLarge |= page.entries().length == 0 && !page.isLast();
             pages.add(page);
         }

@@ -45,7 +45,8 @@ final class StagedChanges {
     private static List<byte[]> listStatePrefixes(KeyQuery query) {
         return IntStream.concat(
                         Arrays.stream(query.selection().valueStateIds()),
-                        Arrays.stream(query.selection().collectionStateIds()))
+                        IntStream.range(0, query.selection().countPages())
+                                .map(index -> query.selection().getPage(index).stateId()))
                 .mapToObj(stateId -> {
                     ByteWriter prefix = new ByteWriter();
                     StorageKeys.writeStatePrefix(prefix, stateId, query.key());

@@ -95,8 +95,8 @@ public final class ExportFiles implements ImportSource {
         header = headerFile.header();
         StateCatalog declared = StateCatalog.EMPTY.withSchemas(
                 ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));
-        catalog = ExportedRollingStates.markMissedInput(header, declared, System.currentTimeMillis());
-        repeatableCatalog = ExportedRollingStates.markMissedInput(header, declared, 0);
+        catalog = ExportedRollingStates.markMissedInput(header, graph, declared, options, System.currentTimeMillis());
+        repeatableCatalog = ExportedRollingStates.markMissedInput(header, graph, declared, options, 0);
         formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
         expectedEntries = new ExpectedEntries(
                 Objects.requireNonNullElse(header.entryCount(), 0L), header.findEntryChecksum(formats));

@@ -10,15 +10,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.Limits;
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.MissedInputTracker;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.TimeRanges;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyFormats see {@link ExportedKeyFormats}
  * @param rollingStates see {@link ExportedRollingStates}
  * @param maxOutOfOrderness see {@link io.keylane.protocol.OperatorTiming}
+ * @param readTimes see {@link EventTimeState}
  * @param formerPartitionCounts see {@link PinnedCheckpoint}
  * @param pendingOutputEpochs for each output stream, its last epoch that was not known to be published, or 0
  */
@@ -59,11 +63,16 @@ public record ExportHeader(
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> keyFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, ExportedRollingStates.Entry> rollingStates,
         @Nullable Long maxOutOfOrderness,
+        @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, TimeRanges> readTimes,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts,
         @Nullable String jobInstanceId,
         @Nullable List<@Nullable Long> pendingOutputEpochs) {
 
     static final int FORMAT_VERSION = 5;
+
+    /** Besides watermarks, these fields can have the least or the greatest time. */
+    private static final Set<String> TIME_FIELD_NAMES =
+            Set.of("expiry_limit", "start_millis", "end_millis", "max_missed_event_time");
 
     /** The version of release 0.2.0. Up to it, the JSON of a record followed its Jackson annotations. */
     private static final int LAST_EARLY_VERSION = 2;
@@ -156,8 +165,10 @@ public record ExportHeader(
                                 StateFormat::getName, format -> format.schema().valueFormat())),
                 ExportedJsonFormats.listFormats(formats),
                 ExportedKeyFormats.listFormats(formats),
-                ExportedRollingStates.listStates(pin.catalog()),
+                ExportedRollingStates.listStates(
+                        pin.catalog(), new JobWatermarks(pin.positions(), watermarks, eventTime)),
                 MissedInputTracker.findMaxOutOfOrderness(pin.catalog()),
+                eventTime.readTimes(),
                 pin.formerPartitionCounts(),
                 pin.jobInstanceId(),
                 pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));
@@ -211,6 +222,10 @@ public record ExportHeader(
         if (rollingStates != null) {
             rollingStates.forEach(ExportedRollingStates::checkEntry);
         }
+        if (readTimes != null) {
+            readTimes.forEach((source, times) ->
+                    ExportedRollingStates.checkTimes("read_times of source='%s'".formatted(source), times));
+        }
         if (keyGroupCount != null && (keyGroupCount < 1 || keyGroupCount > Limits.MAX_KEY_GROUP_COUNT)) {
             throw new IllegalArgumentException(
                     "key_group_count=%d must be between 1 and %d".formatted(keyGroupCount, Limits.MAX_KEY_GROUP_COUNT));
@@ -246,7 +261,7 @@ public record ExportHeader(
             for (int index = 0; index < array.size(); index++) {
                 array.set(index, restoreTimeLimits(array.get(index), fieldName));
             }
-        } else if ((fieldName.contains("watermark") || fieldName.equals("expiry_limit"))
+        } else if ((fieldName.contains("watermark") || TIME_FIELD_NAMES.contains(fieldName))
                 && !node.isLong()
                 && Math.abs(node.doubleValue()) == 0x1p63) {
             return LongNode.valueOf(node.doubleValue() < 0 ? Long.MIN_VALUE : Timer.END_OF_INPUT_MILLIS);

@@ -2,6 +2,7 @@ package io.keylane.transfer.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.keylane.api.JobGraph;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.MissedInput;
@@ -9,6 +10,8 @@ import io.keylane.protocol.MissedInput.Backfill;
 import io.keylane.protocol.MissedInputTracker;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.TimeRanges;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -17,20 +20,43 @@ import org.jspecify.annotations.Nullable;
 
 /** The header's {@code rolling_states}: by {@code OPERATOR/STATE}, the input that each has missed. */
 public final class ExportedRollingStates {
-    /** See {@link MissedInput}. */
+    /**
+     * See {@link MissedInput}.
+     *
+     * @param maxExpiredEventTime the export may omit the records up to this time; absent before format version 5
+     */
     @JsonInclude(Include.NON_NULL)
     public record Entry(
-            @Nullable Long maxMissedEventTime, @Nullable Backfill backfill) {}
+            @Nullable Long maxMissedEventTime,
+            @Nullable Backfill backfill,
+            @Nullable TimeRanges laterMissedTimes,
+            @Nullable List<String> sources,
+            @Nullable Long maxExpiredEventTime) {
+        private MissedInput toMissedInput() {
+            return new MissedInput(
+                    Objects.requireNonNullElse(maxMissedEventTime, Long.MIN_VALUE),
+                    backfill,
+                    laterMissedTimes,
+                    sources,
+                    null);
+        }
+    }
 
     private ExportedRollingStates() {}
 
-    static Map<String, Entry> listStates(StateCatalog catalog) {
+    static Map<String, Entry> listStates(StateCatalog catalog, JobWatermarks watermarks) {
         Map<String, Entry> entries = new TreeMap<>();
         for (StateSchema schema : catalog.schemas()) {
             MissedInput missed = schema.missedInput();
             if (missed != null && !schema.isRemoved()) {
-                Long maxEventTime = missed.maxEventTime() == Long.MIN_VALUE ? null : missed.maxEventTime();
-                entries.put(formatName(schema), new Entry(maxEventTime, missed.backfill()));
+                entries.put(
+                        formatName(schema),
+                        new Entry(
+                                omitLowestTime(missed.maxEventTime()),
+                                missed.backfill(),
+                                missed.laterTimes(),
+                                missed.sources(),
+                                omitLowestTime(watermarks.computeMaxExpiredEventTime(schema))));
             }
         }
         return entries;
@@ -48,6 +74,19 @@ public final class ExportedRollingStates {
             throw new IllegalArgumentException(
                     "'%s' in rolling_states must be an object, and its backfill needs sources, live_source and end_offsets with identities"
                             .formatted(name));
+        } else if (entry.laterMissedTimes != null) {
+            checkTimes("later_missed_times of '%s'".formatted(name), entry.laterMissedTimes);
+        }
+    }
+
+    /** @throws IllegalArgumentException unless {@code times} is valid */
+    static void checkTimes(String description, @Nullable TimeRanges times) {
+        if (times == null
+                || times.ranges() == null
+                || times.ranges().stream().anyMatch(range -> range == null || range.startMillis() > range.endMillis())
+                || !TimeRanges.EMPTY.addTimes(times).equals(times)) {
+            throw new IllegalArgumentException(
+                    description + " must have ascending ranges, each with start_millis and end_millis");
         }
     }
 
@@ -55,30 +94,50 @@ public final class ExportedRollingStates {
      * Returns {@code catalog} with the exported marks. A rolling state that an export does not list has missed all its input. A
      * header that an application has written has no checkpoint, and declares its states complete.
      */
-    public static StateCatalog markMissedInput(ExportHeader header, StateCatalog catalog, long nowMillis) {
+    public static StateCatalog markMissedInput(
+            ExportHeader header, JobGraph graph, StateCatalog catalog, ImportOptions options, long nowMillis) {
         Map<String, Entry> entries = Objects.requireNonNullElse(header.rollingStates(), Map.of());
         var watermarks = new JobWatermarks(
                 header.toPositions(),
                 ExportedWatermarks.readKeyGroupWatermarks(header),
                 ExportedWatermarks.readEventTime(header));
+        long maxWatermark = Objects.requireNonNullElse(options.maxWatermark(), Long.MAX_VALUE);
+        StateCatalog continued = catalog.mapSchemas(schema -> {
+            Entry entry = entries.get(formatName(schema));
+            if (entry == null || schema.missedInput() == null) {
+                return schema;
+            }
+            // Release 0.4.0 exported neither its sources nor its TTL, for which the importing version's stands.
+            long expiredTime = entry.sources == null && entry.maxExpiredEventTime == null
+                    ? watermarks.computeMaxExpiredEventTime(schema)
+                    : Objects.requireNonNullElse(entry.maxExpiredEventTime, Long.MIN_VALUE);
+            return MissedInputTracker.markExpiredInput(
+                    catalog, applyEntry(schema, entry), watermarks, expiredTime, maxWatermark);
+        });
         return new MissedInputTracker(watermarks, header.maxOutOfOrderness(), nowMillis)
-                .markAddedStates(
-                        catalog.mapSchemas(schema -> applyEntry(schema, entries.get(formatName(schema)))),
-                        schema -> header.checkpoint() != null && !entries.containsKey(formatName(schema)));
+                .markMissedInput(
+                        continued,
+                        schema -> {
+                            Entry entry = entries.get(formatName(schema));
+                            if (entry != null) {
+                                return entry.toMissedInput();
+                            }
+                            return header.checkpoint() == null ? MissedInput.NONE : null;
+                        },
+                        graph.listSourceNames());
     }
 
-    private static StateSchema applyEntry(StateSchema schema, @Nullable Entry entry) {
-        MissedInput declared = schema.missedInput();
-        if (declared == null || entry == null) {
-            return schema;
-        }
-        var exported =
-                new MissedInput(Objects.requireNonNullElse(entry.maxMissedEventTime, Long.MIN_VALUE), entry.backfill);
-        String conflict = declared.findConflict(exported);
+    private static StateSchema applyEntry(StateSchema schema, Entry entry) {
+        MissedInput declared = schema.resolveMissedInput();
+        String conflict = declared.findConflict(entry.toMissedInput());
         if (conflict != null) {
             throw new StartupException("Cannot import '%s': %s".formatted(formatName(schema), conflict));
         }
-        return schema.withMissedInput(exported);
+        return schema.withMissedInput(declared.continueFrom(entry.toMissedInput()));
+    }
+
+    private static @Nullable Long omitLowestTime(long timeMillis) {
+        return timeMillis == Long.MIN_VALUE ? null : timeMillis;
     }
 
     private static String formatName(StateSchema schema) {

@@ -52,7 +52,8 @@ final class ExportedWatermarks {
 
     static EventTimeState readEventTime(ExportHeader header) {
         if (header.operators() == null && header.expiryLimit() == null) {
-            return EventTimeState.resolveState(null, readKeyGroupWatermarks(header));
+            return EventTimeState.resolveState(null, readKeyGroupWatermarks(header))
+                    .withReadTimes(header.readTimes());
         }
         var state = new EventTimeState(List.of(), Objects.requireNonNullElse(header.expiryLimit(), Long.MAX_VALUE));
         for (OperatorTime operator : header.listOperators()) {
@@ -65,7 +66,7 @@ final class ExportedWatermarks {
                 state = state.raiseWatermarks(new OperatorEntry(operator.getName(), Kind.CLEANUP, watermarks));
             }
         }
-        return state;
+        return state.withReadTimes(header.readTimes());
     }
 
     /** Returns no element for an absent list. */

@@ -14,22 +14,21 @@ import io.keylane.protocol.MissedInput;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.TimeRanges;
 import io.keylane.transfer.load.ExportFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportedRollingStatesTest {
-    private static final JobGraph ROLLING_JOB =
-            TestExports.createJob(RollingState.<Long>builder("features", time -> time)
-                    .setWindows(Duration.ofSeconds(1))
-                    .addCount("count")
-                    .build()
-                    .getStates()
-                    .toArray(State<?>[]::new));
+    private static final JobGraph ROLLING_JOB = createRollingJob(1000);
 
     /** A source that the job no longer has reached the expiry limit of 900. */
     private static final JobWatermarks WATERMARKS = new JobWatermarks(
@@ -43,22 +42,86 @@ class ExportedRollingStatesTest {
     @Test
     void keepsMarkAndBackfill() throws IOException {
         var backfill = new MissedInput.Backfill(
-                List.of("features-replay"), "input", List.of(new EndOffset("topic", 5, false)), false);
+                List.of("features-replay"), "input", List.of(new EndOffset("topic", 5, false)), false, List.of(2L));
+        var laterTimes = new TimeRanges(List.of(new TimeRanges.Range(5000, 6000)));
+        var withoutWatermark = new JobWatermarks(List.of(), new long[] {Long.MIN_VALUE}, EventTimeState.INITIAL);
         for (MissedInput missed : List.of(
-                new MissedInput(Long.MIN_VALUE, null), new MissedInput(123, null), new MissedInput(123, backfill))) {
+                new MissedInput(Long.MIN_VALUE, null, null, List.of("input"), List.of(1000L)),
+                new MissedInput(123, null, laterTimes, List.of("input"), List.of(1000L)),
+                new MissedInput(123, backfill, null, List.of("input"), List.of(1000L)))) {
             StateCatalog catalog = TestExports.createCatalog(ROLLING_JOB)
                     .mapSchemas(schema -> schema.missedInput() == null ? schema : schema.withMissedInput(missed));
 
-            assertThat(importState(TestExports.exportHeader(catalog, WATERMARKS))
+            assertThat(importState(TestExports.exportHeader(catalog, withoutWatermark))
                             .missedInput())
                     .isEqualTo(missed);
         }
     }
 
+    /** The model has a record for each millisecond, and {@code lostTime} is the latest one that any step has expired. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void marksExactlyTheExpiredInputThroughUpgradesAndImports(long seed) throws IOException {
+        Random random = new Random(seed);
+        long windowMillis = 1000;
+        StateCatalog catalog = TestExports.createCatalog(createRollingJob(windowMillis));
+        long readTime = 0;
+        long lostTime = Long.MIN_VALUE;
+        for (int step = 0; step < 20; step++) {
+            readTime += random.nextInt(3000);
+            long watermark = readTime - 1;
+            lostTime = Math.max(lostTime, watermark - windowMillis + 1);
+            if (random.nextBoolean()) {
+                windowMillis += random.nextInt(3000);
+                catalog = catalog.withSchemas(
+                        StateSchema.describeGraph(createRollingJob(windowMillis)), operator -> watermark);
+            }
+            var watermarks = new JobWatermarks(
+                    List.of(new SourcePosition("input", 0, "topic", 7, watermark)),
+                    new long[] {watermark},
+                    new EventTimeState(List.of(), watermark, null, Map.of("input", TimeRanges.coverPast(readTime))));
+            windowMillis = random.nextLong(1, 5000);
+            var options = new ImportOptions(random.nextBoolean() ? watermark - random.nextInt(9000) : null, false);
+
+            try (ExportFiles export = TestExports.openExport(
+                    directory,
+                    TestExports.exportHeader(catalog, watermarks),
+                    createRollingJob(windowMillis),
+                    options)) {
+                catalog = export.getCatalog();
+                assertThat(export.getEventTime().readTimes())
+                        .isEqualTo(watermarks.eventTime().readTimes());
+            }
+
+            assertThat(computeMaxMissedTime(catalog.schemas().get(catalog.getStateId("op", "features"))))
+                    .isEqualTo(lostTime);
+        }
+    }
+
+    @Test
+    void marksExpiredInputOfEarlierReleaseByImportedTtl() throws IOException {
+        ObjectNode header = TestExports.exportHeader(TestExports.createCatalog(ROLLING_JOB), WATERMARKS);
+        header.putObject("rolling_states").putObject("op/features");
+
+        assertThat(computeMaxMissedTime(importState(header))).isEqualTo(500 - 1000 + 1);
+    }
+
+    @Test
+    void refusesReversedReadTimes() {
+        ObjectNode header = exportWithoutState();
+        header.putObject("read_times")
+                .putObject("input")
+                .putArray("ranges")
+                .addObject()
+                .put("start_millis", 2)
+                .put("end_millis", 1);
+
+        assertThatThrownBy(() -> importState(header)).hasMessageContaining("read_times of source='input' must have");
+    }
+
     @Test
     void marksAddedStateWithExportedOutOfOrderness() throws IOException {
-        assertThat(importState(exportWithoutState().put("max_out_of_orderness", 50))
-                        .computeMaxMissedEventTime())
+        assertThat(computeMaxMissedTime(importState(exportWithoutState().put("max_out_of_orderness", 50))))
                 .isEqualTo(951);
     }
 
@@ -66,8 +129,7 @@ class ExportedRollingStatesTest {
     void boundsEventTimesByClockWithoutOutOfOrderness() throws IOException {
         long startMillis = System.currentTimeMillis();
 
-        assertThat(importState(exportWithoutState().without("max_out_of_orderness"))
-                        .computeMaxMissedEventTime())
+        assertThat(computeMaxMissedTime(importState(exportWithoutState().without("max_out_of_orderness"))))
                 .isGreaterThanOrEqualTo(startMillis + JobGraph.DEFAULT_MAX_EVENT_TIME_LEAD.toMillis());
     }
 
@@ -86,7 +148,7 @@ class ExportedRollingStatesTest {
 
     @Test
     void treatsStatesOfApplicationHeaderAsComplete() throws IOException {
-        assertThat(importState(exportWithoutState().without("checkpoint")).computeMaxMissedEventTime())
+        assertThat(computeMaxMissedTime(importState(exportWithoutState().without("checkpoint"))))
                 .isEqualTo(Long.MIN_VALUE);
     }
 
@@ -99,6 +161,20 @@ class ExportedRollingStatesTest {
                 .put("is_finished", false);
 
         assertThatThrownBy(() -> importState(header)).hasMessageContaining("its backfill needs sources");
+    }
+
+    private static JobGraph createRollingJob(long windowMillis) {
+        return TestExports.createJob(RollingState.<Long>builder("features", time -> time)
+                .setWindows(Duration.ofMillis(windowMillis))
+                .setAllowedLateness(Duration.ZERO)
+                .addCount("count")
+                .build()
+                .getStates()
+                .toArray(State<?>[]::new));
+    }
+
+    private static long computeMaxMissedTime(StateSchema schema) {
+        return schema.resolveMissedInput().computeMaxEventTime(Long.MAX_VALUE);
     }
 
     private static ObjectNode exportWithoutState() {
