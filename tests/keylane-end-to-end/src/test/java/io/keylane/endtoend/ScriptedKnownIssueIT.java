@@ -1,0 +1,81 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.testsupport.KnownIssue;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the scripts of {@code tests/repro} that show open bugs. Each takes minutes, so CI omits them. */
+@EnabledIfSystemProperty(named = "keylane.scripts", matches = "true")
+class ScriptedKnownIssueIT {
+    private static final int BUG_EXIT_CODE = 1;
+    private static final long TIMEOUT_MINUTES = 15;
+
+    @KnownIssue("The README's known issues describe each id.")
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            cases-4, cases/parquet_nested_binary.py
+            elastic-1, elastic/logged_records_misread.py
+            elastic-3, elastic/replay_runs_other_version.py
+            elastic-5, elastic/skip_confirms_applied_record.py
+            adoption-4, adoption/backfill_restores_erased_card.py
+            erasure-6, erasure/restore_revives_erased_bytes.py
+            gateway-14, gateway/reader_opens_admin_ports.py
+            gateway-13, gateway/transformed_argument_in_log.py
+            listed-7, listed/invalid_history_row_stops_job.py
+            cases-5, cases/csv_row_defeats_dead_letters.py
+            broadcast-17, broadcast/response_view_ends_workers.py
+            broadcast-7, broadcast/service_outage_stops_output.py
+            cases-10, cases/parquet_row_groups_exhaust_heap.py
+            gateway-4, gateway/large_responses_end_gateway.py
+            erasure-9, erasure/erasure_of_crashed_job_waits.py
+            listed-15, listed/oauth_login_at_start.py
+            elastic-6, elastic/read_command_stops_job.py
+            elastic-4, elastic/skip_refused_after_heap_exhaustion.py
+            elastic-7, elastic/fatal_logged_record_blocks_commands.py
+            elastic-8, elastic/rolling_sink_stalls_recovery.py
+            overload-3, overload/ordered_hot_key_blocks_all_keys.py
+            listed-8, listed/unassigned_worker_resumes_stopped_job.py
+            broadcast-8, broadcast/close_is_skipped.py
+            gateway-12, gateway/missed_notice_fails_lookups.py
+            gateway-9, gateway/rotation_ends_lookups.py
+            gateway-7, gateway/expired_large_entry_blocks_key.py
+            gateway-10, gateway/page_exceeds_size_limit.py
+            gateway-15, gateway/lookup_names_unlisted_checkpoint.py
+            elastic-9, elastic/lookup_names_declined_checkpoint.py
+            cases-9, cases/parquet_ordinary_files.py
+            cases-11, cases/row_class_refused.py
+            operator-6, operator/full_backup_disk_blocks_schedule.py
+            operator-7, operator/stopped_further_job_refuses_commands.py
+            inputs-7, inputs/boundary_topic_lacks_replicas.py
+            inputs-8, inputs/empty_file_disables_drift.py
+            """)
+    void failsToKeepPromise(String bugId, String script, @TempDir Path directory) throws Exception {
+        Path root = Path.of(System.getProperty("keylane.root")).normalize();
+        Path logFile = directory.resolve("script.log");
+        ProcessBuilder builder = new ProcessBuilder(
+                        root.resolve("tests/repro").resolve(script).toString())
+                .directory(root.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile());
+        builder.environment().put("KEYLANE_BASE_PORT", Integer.toString(Keylane.findFreePorts()));
+        Process process = builder.start();
+        try {
+            assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES))
+                    .as("%s ends", script)
+                    .isTrue();
+            assertThat(process.exitValue())
+                    .as("%s: %s", bugId, Files.readString(logFile))
+                    .isEqualTo(BUG_EXIT_CODE);
+        } finally {
+            process.descendants().forEach(ProcessHandle::destroyForcibly);
+            process.destroyForcibly();
+        }
+    }
+}
