@@ -72,6 +72,8 @@ The cause of the first run's p99 was not found. It was the first on a new virtua
 
 ## Limits
 
+These are the limits of 0.4.0. `bugs/broadcast-*.md` describe the later fixes.
+
 - No checkpoint names the topic or file. Running workers exit if the topic is replaced, but new ones accept its replacement, as they accept new code.
 - A broker that stalls for over 250 ms between assigning a time and appending the record acts like a wrong clock.
 - A file is read once per worker process.

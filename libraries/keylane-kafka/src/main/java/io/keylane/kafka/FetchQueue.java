@@ -170,7 +170,10 @@ final class FetchQueue implements FetchTarget {
 
     /** See {@link io.keylane.api.connector.SourceReader#requestEndOffset}. */
     LongSupplier requestEndOffset(Fetcher fetcher, int partition) {
-        var request = new EndOffsetRequest(this, partition);
+        return submitRequest(fetcher, new EndOffsetRequest(this, partition, false));
+    }
+
+    LongSupplier submitRequest(Fetcher fetcher, EndOffsetRequest request) {
         fetcher.requestEndOffset(request);
         return () -> request.getEndOffset(readPartitionCount);
     }

@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.broadcast.BroadcastUpdate;
+import io.keylane.api.broadcast.PlacementCheck;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Source;
 import io.keylane.api.function.InvalidRecordException;
@@ -14,6 +15,8 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic as the log of a broadcast state. A record sets the value of its Kafka key, and a tombstone removes it, from the record's append
@@ -27,6 +30,10 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
     /** A recovery reads the versions of the time since the last checkpoint. */
     private static final Duration MIN_COMPACTION_LAG = Duration.ofHours(1);
 
+    /** A load that outlasts the retention of tombstones is repeated. */
+    private static final Duration MIN_DELETE_RETENTION = Duration.ofMinutes(1);
+
+    private static final Duration SUGGESTED_DELETE_RETENTION = Duration.ofDays(1);
     private static final Duration SUGGESTED_COMPACTION_LAG = Duration.ofDays(7);
 
     private final KafkaCluster cluster;
@@ -86,15 +93,38 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
             }
             key = keyFormat.fromBytes(record.key());
             currentFormat = valueFormat;
-            return new BroadcastUpdate<>(
-                    key, record.value() == null ? null : valueFormat.fromBytes(record.value()), record.timestamp());
-        } catch (RuntimeException exception) {
-            if (currentFormat instanceof SerdeFormat && !InvalidRecordException.isDeclaredBy(exception)) {
+            return createUpdate(
+                    record, key, record.value() == null ? null : valueFormat.fromBytes(record.value()), null);
+        } catch (OutOfMemoryError | LinkageError error) {
+            // These describe the process, so other workers may apply the record.
+            throw error;
+        } catch (Throwable thrown) {
+            RuntimeException exception = thrown instanceof RuntimeException unchecked
+                    ? unchecked
+                    : new IllegalStateException(
+                            "The format has thrown " + thrown.getClass().getName(), thrown);
+            if (currentFormat instanceof SerdeFormat
+                    && thrown instanceof Exception
+                    && !InvalidRecordException.isDeclaredBy(exception)) {
                 // A schema registry may be unreachable. Other workers must not apply what this one ignores.
                 throw exception;
             }
-            return new BroadcastUpdate<>(key, null, record.timestamp(), exception);
+            return createUpdate(record, key, null, exception);
         }
+    }
+
+    private BroadcastUpdate<K, V> createUpdate(
+            ConsumerRecord<byte[], byte[]> record,
+            @Nullable K key,
+            @Nullable V value,
+            @Nullable RuntimeException failure) {
+        return new BroadcastUpdate<>(
+                key,
+                value,
+                record.timestamp(),
+                failure,
+                record.key() == null ? 0 : Utils.murmur2(record.key()),
+                record.timestampType() != TimestampType.LOG_APPEND_TIME);
     }
 
     @Override
@@ -104,17 +134,33 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
 
     @Override
     public long discoverHistoryMillis() {
-        Map<String, String> config = SharedClients.forProperties(cluster.getProperties())
-                .runRequests("read the settings of topic '%s'".formatted(topic), retries -> new ClusterAdmin(retries)
-                        .describeTopicConfig(topic));
-        long historyMillis = parseHistoryMillis(config);
-        if (historyMillis == UNLIMITED_HISTORY
-                && records.discoverPartitions().stream().anyMatch(start -> start.offset() > 0)) {
+        long historyMillis = parseHistoryMillis(describeConfig());
+        // Compaction does not advance the start offset.
+        if (records.discoverPartitions().stream().anyMatch(start -> start.offset() > 0)) {
             throw new ConnectorException(
                     "Topic '%s' has deleted its first records, so its broadcast state is incomplete. Write all keys to a new topic"
                             .formatted(topic));
         }
         return historyMillis;
+    }
+
+    @Override
+    public long discoverTombstoneMillis() {
+        Map<String, String> config = describeConfig();
+        return parseHistoryMillis(config) == UNLIMITED_HISTORY
+                ? UNLIMITED_HISTORY
+                : getNumber(config, TopicConfig.DELETE_RETENTION_MS_CONFIG);
+    }
+
+    @Override
+    public PlacementCheck<ConsumerRecord<byte[], byte[]>> createPlacementCheck(int partitionCount) {
+        return new KeyPlacementCheck(partitionCount);
+    }
+
+    private Map<String, String> describeConfig() {
+        return SharedClients.forProperties(cluster.getProperties())
+                .runRequests("read the settings of topic '%s'".formatted(topic), retries -> new ClusterAdmin(retries)
+                        .describeTopicConfig(topic));
     }
 
     private long parseHistoryMillis(Map<String, String> config) {
@@ -134,10 +180,14 @@ public final class KafkaBroadcastSource<K, V> implements BroadcastSource<Consume
         if ((isCompacted || deletesRecords) && lagMillis < MIN_COMPACTION_LAG.toMillis()) {
             changes.add(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG + "=" + SUGGESTED_COMPACTION_LAG.toMillis());
         }
+        if (isCompacted
+                && getNumber(config, TopicConfig.DELETE_RETENTION_MS_CONFIG) < MIN_DELETE_RETENTION.toMillis()) {
+            changes.add(TopicConfig.DELETE_RETENTION_MS_CONFIG + "=" + SUGGESTED_DELETE_RETENTION.toMillis());
+        }
         if (!changes.isEmpty()) {
             throw new ConnectorException(
                     ("Topic '%s' cannot hold a broadcast state, because a replay could read other values. It needs append times, each key's"
-                                    + " last record, and replaced records for at least an hour. Set %s")
+                                    + " last record, replaced records for at least an hour, and tombstones for a minute. Set %s")
                             .formatted(topic, String.join(",", changes)));
         }
         return isCompacted ? lagMillis : UNLIMITED_HISTORY;

@@ -4,6 +4,7 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.kafka.client.EndOffsetRequest;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordCursor;
 import java.util.ArrayDeque;
@@ -68,7 +69,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             if (openResponseCount == 0 && queue.isEmpty()) {
                 break;
             }
-            Response response = output.isPaused(reader.partitionQueue.partition) ? null : reader.openResponse();
+            Response response = output.isPaused(reader.partitionQueue.partition) ? null : reader.openResponse(output);
             recordCount += response == null ? 0 : reader.emitRecords(response, output, maxRecordCount - recordCount);
             unproductiveCount = response != null && reader.response == null ? 0 : unproductiveCount + 1;
             if (recordCount < maxRecordCount && polledBytes < MAX_POLL_BYTES) {
@@ -99,6 +100,11 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     @Override
     public LongSupplier requestEndOffset(int partition) {
         return queue.requestEndOffset(fetcher, partition);
+    }
+
+    @Override
+    public LongSupplier requestEndOffsetAfterAppends(int partition) {
+        return queue.submitRequest(fetcher, new EndOffsetRequest(queue, partition, true));
     }
 
     @Override
@@ -137,7 +143,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         }
 
         @Nullable
-        Response openResponse() {
+        Response openResponse(SourceOutput<?> output) {
             FetchedRecords records = response == null ? queue.pollRecords(partitionQueue, fetcher::wakeUp) : null;
             // Responses beyond the limit must not occupy the capacity of the other partitions.
             while (records != null && partitionQueue.isAtOffsetLimit) {
@@ -147,6 +153,9 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
                 response = new Response(records, idleCursors.isEmpty() ? new RecordCursor() : idleCursors.pop());
                 openResponseCount++;
                 response.cursor.openRecords(records);
+                if (records.getMaxRemovalMillis() != Long.MIN_VALUE) {
+                    output.reportRemovedRecords(partitionQueue.partition, records.getMaxRemovalMillis());
+                }
             }
             return response;
         }

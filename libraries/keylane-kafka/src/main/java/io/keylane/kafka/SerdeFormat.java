@@ -35,7 +35,8 @@ public final class SerdeFormat<T> implements Serializer<T> {
     /**
      * Like {@link #forSerde(String, Serde)}, for a job with dead letters.
      *
-     * @param isInvalidRecord selects the exceptions of {@code serde} that are due to its input, and not to an outage
+     * @param isInvalidRecord selects the exceptions of {@code serde} that are due to its input, and not to an outage. A null result
+     *     counts as a {@link SerializationException}
      */
     public static <T> SerdeFormat<T> forSerde(
             String name, Serde<T> serde, Predicate<? super Exception> isInvalidRecord) {
@@ -47,7 +48,7 @@ public final class SerdeFormat<T> implements Serializer<T> {
         byte[] bytes;
         try {
             bytes = serializer.serialize(name, value);
-        } catch (RuntimeException exception) {
+        } catch (Exception exception) {
             throw translateException(exception);
         }
         if (bytes == null) {
@@ -61,11 +62,12 @@ public final class SerdeFormat<T> implements Serializer<T> {
         T value;
         try {
             value = deserializer.deserialize(name, reader.readBytes(reader.getRemainingBytes()));
-        } catch (RuntimeException exception) {
+        } catch (Exception exception) {
             throw translateException(exception);
         }
         if (value == null) {
-            throw new SerializationException("The serde name='%s' has deserialized bytes to null".formatted(name));
+            throw translateException(
+                    new SerializationException("The serde name='%s' has deserialized bytes to null".formatted(name)));
         }
         return value;
     }
@@ -75,12 +77,14 @@ public final class SerdeFormat<T> implements Serializer<T> {
         return "serde:" + name;
     }
 
-    private RuntimeException translateException(RuntimeException exception) {
-        return isInvalidRecord.test(exception)
-                ? new InvalidRecordException(
-                        "The serde name='%s' refused a value with %s"
-                                .formatted(name, exception.getClass().getName()),
-                        exception)
-                : exception;
+    /** A serde in another JVM language may throw a checked exception. */
+    private RuntimeException translateException(Exception exception) {
+        if (isInvalidRecord.test(exception)) {
+            return new InvalidRecordException(
+                    "The serde name='%s' refused a value with %s"
+                            .formatted(name, exception.getClass().getName()),
+                    exception);
+        }
+        return exception instanceof RuntimeException unchecked ? unchecked : new SerializationException(exception);
     }
 }

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,9 @@ class CompactedTopicTest {
             List<ConsumerRecord<byte[], byte[]>> records = consumeRecords(endOffset);
             assertThat(records).allMatch(record -> new String(record.value(), UTF_8).equals("committed"));
             assertReadsRecords(records, endOffset);
+            assertThat(readMaxRemovalMillis(endOffset))
+                    .as("markers and aborted records")
+                    .isEqualTo(Long.MIN_VALUE);
 
             rollSegment();
             // The cleaner replaces the closed segment at once, with one record per key.
@@ -52,6 +56,23 @@ class CompactedTopicTest {
                 compactedRecords = consumeRecords(endOffset);
             } while (compactedRecords.size() == records.size());
             assertReadsRecords(compactedRecords, endOffset);
+            List<Long> keptOffsets =
+                    compactedRecords.stream().map(ConsumerRecord::offset).toList();
+            assertThat(records)
+                    .filteredOn(record -> !keptOffsets.contains(record.offset()))
+                    .map(ConsumerRecord::timestamp)
+                    .last(InstanceOfAssertFactories.LONG)
+                    .isLessThanOrEqualTo(readMaxRemovalMillis(endOffset));
+        }
+    }
+
+    private long readMaxRemovalMillis(long endOffset) throws InterruptedException {
+        KafkaSource source = KafkaSource.builder(
+                        KafkaCluster.builder(broker.getAddress()).build(), TOPIC)
+                .build();
+        try (TestReader reader = new TestReader(source, source.discoverPartitions())) {
+            reader.pollUntil(() -> reader.nextOffset >= endOffset);
+            return reader.maxRemovalMillis;
         }
     }
 

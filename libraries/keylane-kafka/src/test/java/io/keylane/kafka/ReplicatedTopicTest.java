@@ -27,6 +27,7 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -106,6 +107,30 @@ class ReplicatedTopicTest {
             assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
             try (var reader = new TestReader(source, source.discoverPartitions())) {
                 assertThat(reader.readThrough("a")).containsExactly("a");
+            }
+        } finally {
+            third.getProxy().setReachable(true);
+        }
+    }
+
+    @Test
+    void confirmsEndOffsetWhileOneOfTwoFollowersIsUnreachable() throws Exception {
+        String name = "confirmed-by-two";
+        try (var topic = new OpenTopic(name, List.of(1, 2, 3), Map.of())) {
+            first.changeConfig(new ConfigResource(ConfigResource.Type.TOPIC, name), "min.insync.replicas", "2");
+            third.getProxy().setReachable(false);
+            KafkaCluster proxied = KafkaCluster.builder(first.getProxy().getAddress())
+                    .setProperty("client.id", name)
+                    .build();
+            KafkaSource source =
+                    KafkaSource.builder(proxied, topic.partition.topic()).build();
+
+            try (var reader = new TestReader(source, source.discoverPartitions())) {
+                assertThat(TestReader.awaitAnswer(reader.requestEndOffsetAfterAppends(0)))
+                        .isZero();
+                while (reader.getResponseCount(0) == 0) {
+                    Thread.sleep(20);
+                }
             }
         } finally {
             third.getProxy().setReachable(true);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import scala.Option;
 
 /** A real Kafka broker in the test's JVM. It has a second listener that clients reach through a {@link RequestProxy}. */
@@ -168,12 +170,23 @@ final class TestBroker implements AutoCloseable {
         startServer();
     }
 
-    /** Saves the thousands of transactions that would lead to {@code producerEpoch}. */
-    void setProducerEpoch(String transactionalId, int producerEpoch) throws ReflectiveOperationException {
+    /** Returns the lock under which the broker assigns the time of a batch, and writes it. */
+    Object getLogLock(TopicPartition partition) throws ReflectiveOperationException {
+        Field lock = UnifiedLog.class.getDeclaredField("lock");
+        lock.setAccessible(true);
+        return lock.get(getBrokerServer().replicaManager().localLogOrException(partition));
+    }
+
+    private BrokerServer getBrokerServer() throws ReflectiveOperationException {
         Method getBroker = KafkaRaftServer.class.getDeclaredMethod("broker");
         getBroker.setAccessible(true);
-        var broker = (BrokerServer) ((Option<?>) getBroker.invoke(server)).get();
-        broker.transactionCoordinator()
+        return (BrokerServer) ((Option<?>) getBroker.invoke(server)).get();
+    }
+
+    /** Saves the thousands of transactions that would lead to {@code producerEpoch}. */
+    void setProducerEpoch(String transactionalId, int producerEpoch) throws ReflectiveOperationException {
+        getBrokerServer()
+                .transactionCoordinator()
                 .transactionManager()
                 .getTransactionState(transactionalId)
                 .toOption()

@@ -26,6 +26,7 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     final Map<Integer, Long> nextOffsets = new TreeMap<>();
     private final String identity;
     long nextOffset;
+    long maxRemovalMillis = Long.MIN_VALUE;
     boolean isBounded;
     final List<Integer> endedPartitions = new ArrayList<>();
 
@@ -88,6 +89,10 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
         return reader.requestEndOffset(partition);
     }
 
+    LongSupplier requestEndOffsetAfterAppends(int partition) {
+        return reader.requestEndOffsetAfterAppends(partition);
+    }
+
     static long awaitAnswer(LongSupplier request) throws InterruptedException {
         while (request.getAsLong() == Long.MAX_VALUE) {
             Thread.sleep(10);
@@ -143,6 +148,11 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     public void advanceOffset(int partition, long offset) {
         nextOffset = offset;
         nextOffsets.put(partition, offset);
+    }
+
+    @Override
+    public void reportRemovedRecords(int partition, long maxTimeMillis) {
+        maxRemovalMillis = Math.max(maxRemovalMillis, maxTimeMillis);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.keylane.coordinator;
 
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.api.function.Timer;
+import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.DeclaredSource;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
@@ -50,6 +51,7 @@ final class ScriptedWorker implements MessageHandler {
     long firstPartitionOffsetsPerEpoch = 10;
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
 
+    List<BroadcastIdentity> broadcasts = List.of();
     Map<String, List<DeclaredSource.PartitionRange>> ranges = Map.of();
     List<String> droppingOperators = List.of();
     List<String> alignedSources = List.of(SOURCE);
@@ -138,7 +140,8 @@ final class ScriptedWorker implements MessageHandler {
                                 ranges.getOrDefault(source, List.of()),
                                 droppingOperators,
                                 SourcePosition.countPartitions(startPositions, source)))
-                        .toList());
+                        .toList(),
+                broadcasts);
     }
 
     @Override

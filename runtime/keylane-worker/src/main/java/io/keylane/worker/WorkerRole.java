@@ -97,7 +97,8 @@ public final class WorkerRole implements NodeRole {
                     prepared.sinkPartitionCounts(),
                     prepared.keyMovements(),
                     prepared.boundaries(),
-                    prepared.sources());
+                    prepared.sources(),
+                    prepared.broadcasts());
         } catch (Throwable exception) {
             throw new StartupException(
                     "Cannot start job '%s': %s"

@@ -26,6 +26,11 @@ public abstract class ForwardingReader<T> implements SourceReader<T> {
     }
 
     @Override
+    public LongSupplier requestEndOffsetAfterAppends(int partition) {
+        return reader.requestEndOffsetAfterAppends(partition);
+    }
+
+    @Override
     public boolean hasUnreadInput(int partition) {
         return reader.hasUnreadInput(partition);
     }

@@ -8,6 +8,14 @@ public interface SourceOutput<T> {
     /** Moves the partition's next offset over offsets without a record, such as transaction markers. */
     void advanceOffset(int partition, long nextOffset);
 
+    /**
+     * Reports, before any record that follows them, that the log has removed unread records, as compaction does. Only the reader of a
+     * broadcast state needs to.
+     *
+     * @param maxTimeMillis a time at or after the append of the last of them
+     */
+    default void reportRemovedRecords(int partition, long maxTimeMillis) {}
+
     /** Moves the partition's next offset over a record that the job does not receive, and counts that record. */
     default void skipRecord(int partition, long offset) {
         advanceOffset(partition, offset + 1);

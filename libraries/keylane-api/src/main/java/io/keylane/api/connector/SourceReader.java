@@ -27,6 +27,11 @@ public interface SourceReader<T> extends AutoCloseable {
                 : Long.MAX_VALUE;
     }
 
+    /** Like {@link #requestEndOffset}, and also covers each record that has its append time, but whose write has not finished. */
+    default LongSupplier requestEndOffsetAfterAppends(int partition) {
+        return requestEndOffset(partition);
+    }
+
     /**
      * Returns how many answers about {@code partition} have arrived from a remote system, empty ones included, or -1 if the
      * source is always reachable. A partition becomes idle only while this number rises.

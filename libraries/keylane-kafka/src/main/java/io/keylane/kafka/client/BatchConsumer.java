@@ -49,6 +49,7 @@ public final class BatchConsumer {
     private final Map<Integer, Fetch> fetchesByNodeId = new HashMap<>();
     private final Map<Integer, FetchSession> sessionsByNodeId = new HashMap<>();
     private final GrowthMonitor growthMonitor;
+    private final MinInSyncLookup minInSync;
     private final EndOffsetRequests endOffsetRequests;
     private final Map<FetchTarget, EndOffsetSampler> samplersByTarget = new HashMap<>();
     private final Map<Integer, Integer> refusalCountsByNodeId = new HashMap<>();
@@ -63,7 +64,8 @@ public final class BatchConsumer {
         this.topic = topic;
         this.topicId = topicId;
         growthMonitor = new GrowthMonitor(client, topic);
-        endOffsetRequests = new EndOffsetRequests(client, topic, growthMonitor);
+        minInSync = new MinInSyncLookup(client, topic);
+        endOffsetRequests = new EndOffsetRequests(client, topic, growthMonitor, minInSync);
         client.watchTopic(topic);
     }
 
@@ -88,7 +90,7 @@ public final class BatchConsumer {
 
     /** Samples the first {@code partitionCount} partitions until {@code target} is removed. */
     public void startSampling(FetchTarget target, int partitionCount, EndOffsetSampler.Listener listener) {
-        samplersByTarget.put(target, new EndOffsetSampler(client, topic, partitionCount, listener));
+        samplersByTarget.put(target, new EndOffsetSampler(client, topic, partitionCount, minInSync, listener));
     }
 
     /** The request stays unanswered if its target is removed. */
@@ -275,7 +277,7 @@ public final class BatchConsumer {
                             partitions,
                             OffsetQuery.Target.HIGH_WATERMARK,
                             BrokerClient::toSecondConnection)
-                    .requireConfirmation(name -> 1);
+                    .requireConfirmation(minInSync);
         }
     }
 

@@ -310,7 +310,7 @@ public final class ClusterAdmin {
         }
     }
 
-    private static DescribeConfigsRequest.Builder createConfigRequest(
+    static DescribeConfigsRequest.Builder createConfigRequest(
             ConfigResource.Type type, String name, @Nullable List<String> keys) {
         var resource = new DescribeConfigsRequestData.DescribeConfigsResource()
                 .setResourceType(type.id())

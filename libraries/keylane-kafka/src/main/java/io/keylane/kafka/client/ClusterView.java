@@ -28,6 +28,10 @@ public record ClusterView(
     /** The replicas of a partition, as broker ids. */
     public record Partition(int leaderId, int leaderEpoch, List<Integer> replicas, List<Integer> inSyncReplicas) {}
 
+    boolean isResponsive(int brokerId) {
+        return responsiveBrokers.stream().anyMatch(node -> node.id() == brokerId);
+    }
+
     public @Nullable Partition findPartition(TopicPartition partition) {
         Topic topic = topics.get(partition.topic());
         return topic == null || partition.partition() >= topic.partitions.size()

@@ -8,10 +8,13 @@ package io.keylane.kafka.client;
 public final class EndOffsetRequest {
     final FetchTarget target;
     final int partition;
+    final boolean awaitsAppends;
     volatile long endOffset = Long.MAX_VALUE;
     volatile int partitionCount = Integer.MAX_VALUE;
 
-    public EndOffsetRequest(FetchTarget target, int partition) {
+    /** @param awaitsAppends see {@link AppendBarrier} */
+    public EndOffsetRequest(FetchTarget target, int partition, boolean awaitsAppends) {
+        this.awaitsAppends = awaitsAppends;
         this.target = target;
         this.partition = partition;
     }

@@ -18,12 +18,15 @@ final class EndOffsetRequests {
     private final BrokerClient client;
     private final String topic;
     private final GrowthMonitor growthMonitor;
+    private final MinInSyncLookup minInSync;
     private final List<EndOffsetRequest> waitingRequests = new ArrayList<>();
     private final List<EndOffsetRequest> queriedRequests = new ArrayList<>();
+    private @Nullable AppendBarrier barrier;
     private @Nullable OffsetQuery query;
     private long nextQueryMillis = Long.MIN_VALUE;
 
-    EndOffsetRequests(BrokerClient client, String topic, GrowthMonitor growthMonitor) {
+    EndOffsetRequests(BrokerClient client, String topic, GrowthMonitor growthMonitor, MinInSyncLookup minInSync) {
+        this.minInSync = minInSync;
         this.client = client;
         this.topic = topic;
         this.growthMonitor = growthMonitor;
@@ -40,12 +43,13 @@ final class EndOffsetRequests {
 
     /** Reads responses and starts calls, at least {@code minIntervalMillis} apart. Returns the time until it must be called again without a response. */
     long pollRequests(long nowMillis, long minIntervalMillis) {
+        pollBarrier();
         OffsetQuery running = query;
         if (running != null && running.pollCompletion()) {
             query = null;
             completeRequests(running.getOffsets(), nowMillis);
         }
-        if (query != null || waitingRequests.isEmpty()) {
+        if (barrier != null || query != null || waitingRequests.isEmpty()) {
             return Long.MAX_VALUE;
         }
         if (nowMillis < nextQueryMillis) {
@@ -54,14 +58,36 @@ final class EndOffsetRequests {
         nextQueryMillis = nowMillis + Math.max(MIN_INTERVAL_MILLIS, minIntervalMillis);
         queriedRequests.addAll(waitingRequests);
         waitingRequests.clear();
-        query = new OffsetQuery(
-                        client,
-                        client.getView(),
-                        queriedRequests.stream().map(this::getPartition).toList(),
-                        OffsetQuery.Target.LOG_END,
-                        BrokerClient::toSecondConnection)
-                .requireConfirmation(name -> 1);
+        barrier = new AppendBarrier(
+                client,
+                topic,
+                queriedRequests.stream()
+                        .filter(request -> request.awaitsAppends)
+                        .map(request -> request.partition)
+                        .distinct()
+                        .toList());
+        pollBarrier();
         return Long.MAX_VALUE;
+    }
+
+    private void pollBarrier() {
+        AppendBarrier running = barrier;
+        if (running != null && running.pollCompletion()) {
+            barrier = null;
+            for (EndOffsetRequest request : List.copyOf(queriedRequests)) {
+                if (request.awaitsAppends && !running.hasPassed(request.partition)) {
+                    queriedRequests.remove(request);
+                    waitingRequests.add(request);
+                }
+            }
+            query = new OffsetQuery(
+                            client,
+                            running.getView(),
+                            queriedRequests.stream().map(this::getPartition).toList(),
+                            OffsetQuery.Target.LOG_END,
+                            BrokerClient::toSecondConnection)
+                    .requireConfirmation(minInSync);
+        }
     }
 
     private void completeRequests(Map<TopicPartition, Long> endOffsets, long nowMillis) {

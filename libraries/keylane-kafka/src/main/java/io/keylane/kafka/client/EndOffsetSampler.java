@@ -26,13 +26,16 @@ public final class EndOffsetSampler {
 
     private final BrokerClient client;
     private final String topic;
+    private final MinInSyncLookup minInSync;
     private final Listener listener;
     private final long[] endOffsets;
     private @Nullable OffsetQuery query;
     private long startMillis;
     private long nextQueryMillis;
 
-    EndOffsetSampler(BrokerClient client, String topic, int partitionCount, Listener listener) {
+    EndOffsetSampler(
+            BrokerClient client, String topic, int partitionCount, MinInSyncLookup minInSync, Listener listener) {
+        this.minInSync = minInSync;
         this.client = client;
         this.topic = topic;
         this.listener = listener;
@@ -59,7 +62,7 @@ public final class EndOffsetSampler {
                             listMissingPartitions(),
                             OffsetQuery.Target.LOG_END,
                             BrokerClient::toSecondConnection)
-                    .requireConfirmation(name -> 1);
+                    .requireConfirmation(minInSync);
         }
         return query == null ? nextQueryMillis - nowMillis : Long.MAX_VALUE;
     }

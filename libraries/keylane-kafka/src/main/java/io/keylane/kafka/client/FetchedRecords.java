@@ -27,6 +27,7 @@ public final class FetchedRecords {
     private volatile boolean isReleased;
     private boolean isCopied;
     private long nextOffset;
+    private long maxRemovalMillis = Long.MIN_VALUE;
     private int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
 
     /** A producer's batches are aborted from a listed first offset up to its next abort marker. */
@@ -51,6 +52,11 @@ public final class FetchedRecords {
                 }
             } else if (!batch.isTransactional() || !abortedProducerIds.contains(batch.producerId())) {
                 batches.add(batch instanceof DefaultRecordBatch current ? current : convertLegacyBatch(batch));
+            }
+            Integer recordCount = batch.countOrNull();
+            if (batch.baseOffset() > nextOffset
+                    || (recordCount != null && recordCount < batch.nextOffset() - batch.baseOffset())) {
+                maxRemovalMillis = Math.max(maxRemovalMillis, batch.maxTimestamp());
             }
             nextOffset = Math.max(nextOffset, batch.nextOffset());
             lastLeaderEpoch = batch.partitionLeaderEpoch();
@@ -86,6 +92,11 @@ public final class FetchedRecords {
     /** Returns the offset after all batches, which include markers and aborted or compacted records. */
     public long getNextOffset() {
         return nextOffset;
+    }
+
+    /** Returns the latest time of a batch that lacks records or follows missing offsets, or {@link Long#MIN_VALUE}. */
+    public long getMaxRemovalMillis() {
+        return maxRemovalMillis;
     }
 
     public boolean isReleased() {

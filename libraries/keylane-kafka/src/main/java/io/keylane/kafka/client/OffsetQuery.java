@@ -60,6 +60,7 @@ public final class OffsetQuery {
     /** Null unless confirmation was requested. */
     private @Nullable ToIntFunction<String> getMinInSyncReplicas;
 
+    private int knownMinInSyncCount = 1;
     private @Nullable Call quorumCall;
     private Set<Integer> currentBrokerIds = Set.of();
 
@@ -150,6 +151,12 @@ public final class OffsetQuery {
         return this;
     }
 
+    /** Lets the in-sync replicas confirm an offset, or as many replicas as the setting of the topic requires. */
+    OffsetQuery requireConfirmation(MinInSyncLookup lookup) {
+        knownMinInSyncCount = lookup.pollMinCount();
+        return requireConfirmation(topic -> 1);
+    }
+
     Map<TopicPartition, Long> awaitOffsets(RetryLoop retries) {
         retries.waitUntil(this::pollCompletion);
         retries.recordLeaderErrors(leaderErrors);
@@ -181,7 +188,12 @@ public final class OffsetQuery {
         int minCount = getMinInSyncReplicas.applyAsInt(partition.topic());
         ClusterView.Partition replicas = Objects.requireNonNull(partitions.get(partition));
         Set<Integer> answering = answeringReplicas.getOrDefault(partition, Set.of());
-        return isEpochConfirmed(replicas, answering, minCount, currentBrokerIds);
+        return isEpochConfirmed(replicas, answering, minCount, currentBrokerIds)
+                || isEpochConfirmed(
+                        replicas,
+                        answering,
+                        Math.min(knownMinInSyncCount, replicas.replicas().size()),
+                        Set.of());
     }
 
     /** {@code currentBrokerIds} have the active controller's metadata, so they know of any later leader epoch. */
@@ -231,7 +243,7 @@ public final class OffsetQuery {
 
     private boolean tryReadResponse(Call call) {
         if (!call.call.isDone()) {
-            return client.getView().responsiveBrokers().stream().noneMatch(node -> node.id() == call.brokerId);
+            return !client.getView().isResponsive(call.brokerId);
         }
         if (call.equals(quorumCall)) {
             DescribeQuorumResponse quorum = call.call.getResponse(DescribeQuorumResponse.class);

@@ -1,6 +1,7 @@
 package io.keylane.coordinator.planning;
 
 import io.keylane.coordinator.state.Attempt;
+import io.keylane.coordinator.state.BroadcastSources;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
@@ -91,7 +92,8 @@ public final class AttemptPlanner {
                 positionPlanner.listAddedSources(),
                 alignment.alignments,
                 "",
-                null);
+                null,
+                BroadcastSources.planSources(job, workers.get(0)));
     }
 
     /** Returns the attempt of a command that replays the exchange log. It keeps the stored input, whatever the command has found. */
@@ -117,7 +119,8 @@ public final class AttemptPlanner {
                 job.listUncheckpointedSources(),
                 previous.alignments(),
                 "",
-                null);
+                null,
+                BroadcastSources.planSources(job, command));
     }
 
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
@@ -141,6 +144,7 @@ public final class AttemptPlanner {
                 List.of(),
                 Map.of(),
                 "",
+                null,
                 null);
     }
 

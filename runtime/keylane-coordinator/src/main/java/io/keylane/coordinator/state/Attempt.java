@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param alignments as in the assignment
  * @param exchangeFingerprint that of the workers; empty unless each may commit its epochs without the others
  * @param lanes as in the assignment
+ * @param broadcasts null without broadcast states, after an import, and before release 0.5.0
  */
 public record Attempt(
         int number,
@@ -39,18 +40,22 @@ public record Attempt(
         List<String> addedSources,
         Map<String, AlignmentPlan> alignments,
         String exchangeFingerprint,
-        @Nullable LaneTable lanes) {
+        @Nullable LaneTable lanes,
+        @Nullable BroadcastSources broadcasts) {
     /** Precedes the first attempt. */
     static final Attempt NONE = new Attempt(
-            0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), "", null);
+            0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of(), List.of(), Map.of(), "", null, null);
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
-    Attempt withoutWorkers(int newNumber, List<String> newAddedSources) {
-        return withoutWorkers(newNumber, formerPartitionCounts, newAddedSources);
+    Attempt withoutWorkers(int newNumber, List<String> newAddedSources, @Nullable BroadcastSources newBroadcasts) {
+        return withoutWorkers(newNumber, formerPartitionCounts, newAddedSources, newBroadcasts);
     }
 
     Attempt withoutWorkers(
-            int newNumber, Map<String, List<Integer>> newFormerPartitionCounts, List<String> newAddedSources) {
+            int newNumber,
+            Map<String, List<Integer>> newFormerPartitionCounts,
+            List<String> newAddedSources,
+            @Nullable BroadcastSources newBroadcasts) {
         return new Attempt(
                 newNumber,
                 "",
@@ -64,7 +69,8 @@ public record Attempt(
                 newAddedSources,
                 alignments,
                 "",
-                null);
+                null,
+                newBroadcasts);
     }
 
     Attempt withMergeProgress(String source, MergeProgress progress) {
@@ -83,7 +89,8 @@ public record Attempt(
                 addedSources,
                 newAlignments,
                 exchangeFingerprint,
-                lanes);
+                lanes,
+                broadcasts);
     }
 
     public AlignmentPlan getAlignment(String source) {
@@ -114,7 +121,8 @@ public record Attempt(
                 addedSources,
                 alignments,
                 newExchangeFingerprint,
-                hasLocalRecovery ? LaneTable.createInitial(number, workers.size()) : null);
+                hasLocalRecovery ? LaneTable.createInitial(number, workers.size()) : null,
+                broadcasts);
     }
 
     public Attempt createContinuation(
@@ -132,7 +140,8 @@ public record Attempt(
                 List.of(),
                 alignments,
                 exchangeFingerprint,
-                newLanes);
+                newLanes,
+                broadcasts == null ? null : new BroadcastSources(broadcasts.current(), broadcasts.current()));
     }
 
     public boolean isContinuation() {

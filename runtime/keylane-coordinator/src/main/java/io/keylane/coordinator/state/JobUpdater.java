@@ -232,7 +232,8 @@ final class JobUpdater implements Change.JobUpdate.Handler {
 
     private void startAttemptWithoutWorkers() {
         recoveryPoint = attempt.workers().isEmpty() ? recoveryPoint : recoveryPoint.withRemovalsOf(attempt);
-        attempt = attempt.withoutWorkers(attempt.number() + 1, job.listUncheckpointedSources());
+        attempt = attempt.withoutWorkers(
+                attempt.number() + 1, job.listUncheckpointedSources(), BroadcastSources.planEdit(job));
         decidedEpoch = recoveryPoint.getAttemptParent().epoch();
     }
 }

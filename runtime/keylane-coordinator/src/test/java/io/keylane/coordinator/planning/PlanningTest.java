@@ -95,6 +95,7 @@ final class PlanningTest {
                 List.of(),
                 Map.of(),
                 "",
+                null,
                 null);
 
         TaskLayout layout = SurvivorLayout.planLayout(

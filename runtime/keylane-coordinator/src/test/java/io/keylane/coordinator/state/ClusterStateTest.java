@@ -248,6 +248,7 @@ final class ClusterStateTest {
                 List.of(),
                 Map.of(),
                 "",
+                null,
                 null);
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }

@@ -7,10 +7,11 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.engine.keyed.RedactedException;
+import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.runtime.EventLoop;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,8 @@ import org.slf4j.LoggerFactory;
  * Once it has read up to end offsets that it requested at time t, each unread record was appended after t, and so activates after t plus
  * the activation delay, less the skew of the clocks. An idle source therefore needs no record.
  *
+ * <p>A table that may have missed a tombstone stays at its complete time, until a new load replaces it.
+ *
  * <p>Thread ownership: {@code loop}, which may block.
  */
 final class BroadcastFollower<T> {
@@ -38,19 +41,28 @@ final class BroadcastFollower<T> {
     /** The follower's loop calls {@code onLoaded} at most once. After {@code onFailure}, the follower has closed itself. */
     record Listener(Runnable onLoaded, Consumer<String> onFailure) {}
 
-    private record EndOffsetQuery(long requestMillis, Map<Integer, LongSupplier> endOffsets) {}
+    private record EndOffsetQuery(long requestMillis, Map<Integer, LongSupplier> endOffsets) {
+        boolean isAnswered() {
+            return endOffsets.values().stream().allMatch(endOffset -> endOffset.getAsLong() != Long.MAX_VALUE);
+        }
+    }
 
     private final BroadcastSource<T, ?, ?> source;
-    private final BroadcastTable table;
+    private final BroadcastIdentity identity;
+    private final ReloadableTable table;
+    private final MeterRegistry registry;
     private final EventLoop loop;
     private final LongSupplier wallClockMillis;
     private final Listener listener;
-    private final UpdateApplier<T> applier;
     private final long delayMillis;
     private final AtomicBoolean isPollScheduled = new AtomicBoolean();
+
+    /** The oldest and the newest query whose offsets are unread. The log may have truncated those of the oldest. */
+    private final List<EndOffsetQuery> queries = new ArrayList<>();
+
     private volatile boolean hasAddedPartitions;
     private @Nullable SourceReader<T> reader;
-    private @Nullable EndOffsetQuery query;
+    private @Nullable UpdateApplier<T> applier;
     private long nextOpenNanos;
     private long nextWarningNanos;
     private boolean isLoaded;
@@ -58,7 +70,8 @@ final class BroadcastFollower<T> {
 
     BroadcastFollower(
             BroadcastSource<T, ?, ?> source,
-            BroadcastTable table,
+            BroadcastIdentity identity,
+            ReloadableTable table,
             EventLoop loop,
             LongSupplier wallClockMillis,
             MeterRegistry registry,
@@ -68,17 +81,15 @@ final class BroadcastFollower<T> {
         this.loop = loop;
         this.wallClockMillis = wallClockMillis;
         this.listener = listener;
-        applier = new UpdateApplier<>(source, table, wallClockMillis, registry);
+        this.identity = identity;
+        this.registry = registry;
         delayMillis = source.getActivationDelayMillis();
         nextOpenNanos = loop.getNanos();
         nextWarningNanos = nextOpenNanos + WARNING_INTERVAL_NANOS;
-        Gauge.builder("keylane.broadcast.keys", table::getKeyCount)
+        Gauge.builder("keylane.broadcast.keys", () -> table.getCurrent().getKeyCount())
                 .tag("state", table.getName())
                 .register(registry);
         Gauge.builder("keylane.broadcast.lag.seconds", () -> computeLagMillis() / 1000.0)
-                .tag("state", table.getName())
-                .register(registry);
-        FunctionCounter.builder("keylane.broadcast.updates", table, BroadcastTable::getUpdateCount)
                 .tag("state", table.getName())
                 .register(registry);
     }
@@ -110,9 +121,7 @@ final class BroadcastFollower<T> {
                 openReader();
             }
             pollRecords();
-            if (reader != null && query == null && delayMillis > 0) {
-                query = new EndOffsetQuery(wallClockMillis.getAsLong(), applier.requestEndOffsets(reader));
-            }
+            requestEndOffsets();
         });
         warnIfBehind();
         if (!isClosed) {
@@ -120,11 +129,35 @@ final class BroadcastFollower<T> {
         }
     }
 
+    private void requestEndOffsets() {
+        if (reader == null || applier == null || delayMillis == 0) {
+            return;
+        }
+        if (queries.isEmpty() || queries.get(queries.size() - 1).isAnswered()) {
+            if (queries.size() > 1) {
+                queries.remove(1);
+            }
+            queries.add(new EndOffsetQuery(wallClockMillis.getAsLong(), applier.requestEndOffsets(reader)));
+        }
+    }
+
     private void openReader() {
+        long historyMillis = source.discoverHistoryMillis();
+        List<PartitionOffset> partitions = source.getRecords().discoverPartitions();
+        if (!BroadcastIdentity.describeSource(table.getName(), delayMillis, partitions)
+                .equals(identity)) {
+            throw new ConnectorException("its source was replaced after this worker had started");
+        }
+        // The audit of a load needs one partition count.
+        if (applier == null
+                || applier.findReloadCause() != null
+                || applier.getTable().getHistoryMillis() != historyMillis
+                || (!applier.isLoaded() && applier.getPartitionCount() != partitions.size())) {
+            var emptyTable = new BroadcastTable(table.getName(), historyMillis);
+            applier = new UpdateApplier<>(source, emptyTable, partitions.size(), wallClockMillis, registry);
+        }
         hasAddedPartitions = false;
-        table.setHistoryMillis(source.discoverHistoryMillis());
-        List<PartitionOffset> offsets =
-                applier.addPartitions(source.getRecords().discoverPartitions());
+        List<PartitionOffset> offsets = applier.addPartitions(partitions);
         source.getRecords().setAlignment(new Alignment(offsets.size()));
         reader = source.getRecords().openReader(offsets, this::schedulePoll);
     }
@@ -132,8 +165,8 @@ final class BroadcastFollower<T> {
     private void closeReader() {
         SourceReader<T> closed = reader;
         reader = null;
-        query = null;
-        if (closed != null) {
+        queries.clear();
+        if (closed != null && applier != null) {
             applier.storeGenerations(closed);
             closed.close();
         }
@@ -149,34 +182,50 @@ final class BroadcastFollower<T> {
     }
 
     private void pollRecords() {
-        if (reader == null) {
+        UpdateApplier<T> output = applier;
+        if (reader == null || output == null) {
             return;
         }
-        if (reader.pollRecords(applier, MAX_RECORDS_PER_POLL) > 0) {
+        if (reader.pollRecords(output, MAX_RECORDS_PER_POLL) > 0) {
             schedulePoll();
         }
-        table.dropHistory(wallClockMillis.getAsLong());
-        EndOffsetQuery answered = query;
-        if (answered != null && applier.hasReached(answered.endOffsets())) {
-            query = null;
-            // It may fall, so that the effect of a wrong clock ends with its correction.
-            publishCompleteTime(answered.requestMillis() + delayMillis - computeMaxSkewMillis(delayMillis) - 1);
-        } else if (delayMillis == 0 && applier.getWatermark() > Long.MIN_VALUE) {
-            publishCompleteTime(applier.getWatermark());
+        if (output.findReloadCause() != null) {
+            LOG.warn("Loading broadcast state '{}' again, because {}", table.getName(), output.findReloadCause());
+            closeReader();
+            return;
+        }
+        for (int index = queries.size() - 1; index >= 0; index--) {
+            EndOffsetQuery query = queries.get(index);
+            if (output.hasReached(query.endOffsets())) {
+                queries.subList(0, index + 1).clear();
+                // It may fall, so that the effect of a wrong clock ends with its correction.
+                publishCompleteTime(
+                        output, query.requestMillis() + delayMillis - computeMaxSkewMillis(delayMillis) - 1);
+                break;
+            }
+        }
+        if (delayMillis == 0 && output.getWatermark() > Long.MIN_VALUE) {
+            publishCompleteTime(output, output.getWatermark());
         }
     }
 
-    private void publishCompleteTime(long timeMillis) {
-        table.setCompleteTime(timeMillis);
+    private void publishCompleteTime(UpdateApplier<T> output, long timeMillis) {
+        BroadcastTable loaded = output.getTable();
+        loaded.setCompleteTime(timeMillis);
+        if (!output.isLoaded()) {
+            output.finishLoad();
+            table.replaceTable(loaded);
+            LOG.info("Loaded {} keys of broadcast state '{}'", loaded.getKeyCount(), table.getName());
+        }
+        loaded.dropHistory(wallClockMillis.getAsLong());
         if (!isLoaded) {
             isLoaded = true;
-            LOG.info("Loaded {} keys of broadcast state '{}'", table.getKeyCount(), table.getName());
             listener.onLoaded().run();
         }
     }
 
     private long computeLagMillis() {
-        long completeMillis = table.getCompleteTime();
+        long completeMillis = table.getCurrent().getCompleteTime();
         long nowMillis = wallClockMillis.getAsLong();
         return completeMillis == Long.MIN_VALUE || completeMillis >= nowMillis ? 0 : nowMillis - completeMillis;
     }
@@ -187,10 +236,10 @@ final class BroadcastFollower<T> {
         } else if (!isClosed && loop.getNanos() - nextWarningNanos >= 0) {
             nextWarningNanos = loop.getNanos() + WARNING_INTERVAL_NANOS;
             LOG.warn(
-                    "The worker waits for the end of broadcast state '{}', and has read {} updates. The source is large or unreachable, or"
+                    "The worker waits for the end of broadcast state '{}', and has read {} keys. The source is large or unreachable, or"
                             + " has an open transaction",
                     table.getName(),
-                    table.getUpdateCount());
+                    applier == null ? 0 : applier.getTable().getKeyCount());
         }
     }
 
@@ -200,7 +249,10 @@ final class BroadcastFollower<T> {
         }
         try {
             action.run();
-        } catch (RuntimeException exception) {
+        } catch (Exception caught) {
+            // Code in other JVM languages throws checked exceptions without declaring them.
+            RuntimeException exception =
+                    caught instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(caught);
             closeReader();
             String message = "Cannot read broadcast state '%s': %s"
                     .formatted(table.getName(), RedactedException.describeConnectorFailure(exception));

@@ -3,6 +3,7 @@ package io.keylane.engine.broadcast;
 import io.keylane.api.broadcast.BroadcastReadException;
 import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.engine.broadcast.KeyVersions.Marker;
+import io.keylane.engine.broadcast.KeyVersions.Position;
 import io.keylane.engine.keyed.VersionedTable;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,11 +14,12 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's copy of one broadcast state.
+ * The result of one load of a broadcast state, and the updates since.
  *
  * <p>Thread ownership: the follower's loop calls the package-private methods. Any thread calls the public ones, without a lock.
  *
@@ -43,9 +45,10 @@ final class BroadcastTable implements VersionedTable {
     private volatile long historyStartMillis = Long.MIN_VALUE;
 
     /** See {@link BroadcastSource#discoverHistoryMillis}. */
-    private long historyMillis = BroadcastSource.UNLIMITED_HISTORY;
+    private final long historyMillis;
 
-    BroadcastTable(String name) {
+    BroadcastTable(String name, long historyMillis) {
+        this.historyMillis = historyMillis;
         this.name = name;
     }
 
@@ -116,7 +119,7 @@ final class BroadcastTable implements VersionedTable {
         long startMillis = historyStartMillis;
         if (timeMillis < startMillis) {
             throw new BroadcastReadException(
-                    "Cannot read broadcast state '%s' at timeMillis=%d, because its compacted history starts at %d"
+                    "Cannot read broadcast state '%s' at timeMillis=%d, because its known history starts at %d"
                             .formatted(name, timeMillis, startMillis));
         }
         if (timeMillis > maxReadTimeMillis.get()) {
@@ -127,8 +130,8 @@ final class BroadcastTable implements VersionedTable {
     private @Nullable Object resolveMarker(Object value) {
         if (value == Marker.UNKNOWN) {
             throw new BroadcastReadException(
-                    ("Cannot read broadcast state '%s', because compaction may have replaced a key's value with an invalid record."
-                                    + " The worker's log has that record's offset. Write or remove its key again")
+                    ("Cannot read broadcast state '%s', because compaction may have replaced a key's value with an invalid record, or"
+                                    + " removed its tombstone from another partition. Write or remove the key again, or write all keys to a new topic")
                             .formatted(name));
         }
         return value == Marker.ABSENT ? null : value;
@@ -138,16 +141,14 @@ final class BroadcastTable implements VersionedTable {
      * Adds a version, and returns whether an earlier read may have missed it. With {@code followsOffsets}, it does not precede the key's
      * earlier version in {@code partition}, although the clock that assigned the times has stepped back.
      */
-    boolean addVersion(Object key, Object value, long activationMillis, int partition, boolean followsOffsets) {
-        KeyVersions former = versionsByKey.get(key);
-        long timeMillis = followsOffsets && former != null && former.partition() == partition
-                ? Math.max(activationMillis, former.timeMillis())
-                : activationMillis;
+    boolean addVersion(Object key, int variant, Object value, Position position, boolean followsOffsets) {
+        KeyVersions first = versionsByKey.get(key);
+        KeyVersions former = KeyVersions.findVariant(first, variant);
+        long timeMillis = followsOffsets && former != null && former.partition() == position.partition()
+                ? Math.max(position.timeMillis(), former.timeMillis())
+                : position.timeMillis();
         versionsByKey.put(
-                key,
-                former == null
-                        ? new KeyVersions(timeMillis, partition, value, null)
-                        : former.addVersion(timeMillis, partition, value));
+                key, KeyVersions.addVersion(first, variant, new Position(timeMillis, position.partition()), value));
         if (isCompacted() && (former != null || value == Marker.ABSENT)) {
             replacements.add(
                     new Replacement(Math.max(timeMillis, former == null ? timeMillis : former.timeMillis()), key));
@@ -157,12 +158,46 @@ final class BroadcastTable implements VersionedTable {
         return readMillis != Long.MIN_VALUE && timeMillis <= readMillis;
     }
 
-    boolean containsKey(Object key) {
-        return versionsByKey.containsKey(key);
+    boolean hasVersion(Object key, int variant, int partition) {
+        KeyVersions versions = KeyVersions.findVariant(versionsByKey.get(key), variant);
+        return versions != null && versions.hasVersionIn(partition);
     }
 
-    void setHistoryMillis(long newHistoryMillis) {
-        historyMillis = newHistoryMillis;
+    /** Returns whether another variant of {@code key} than {@code variant} ends with a value. */
+    boolean hasOtherValue(Object key, int variant) {
+        for (KeyVersions versions = versionsByKey.get(key); versions != null; versions = versions.next()) {
+            if (versions.variant() != variant && versions.value() != Marker.ABSENT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Makes a version unknown, unless the log has a valid one at its position. */
+    void addUnknownVersion(Object key, int variant, Position position) {
+        KeyVersions versions = KeyVersions.findVariant(versionsByKey.get(key), variant);
+        Map.Entry<Position, Object> version = versions == null ? null : versions.findVersion(position.timeMillis());
+        if (version == null || !version.getKey().equals(position)) {
+            addVersion(key, variant, Marker.UNKNOWN, position, false);
+        }
+    }
+
+    /** Makes each value unknown that applies at the start of the history, and whose position {@code mayBeRemoved} accepts. */
+    void invalidateValues(Predicate<Position> mayBeRemoved) {
+        versionsByKey.replaceAll((key, first) -> {
+            KeyVersions result = first;
+            for (KeyVersions versions = first; versions != null; versions = versions.next()) {
+                Map.Entry<Position, Object> version = versions.findVersion(historyStartMillis);
+                if (version != null && version.getValue() != Marker.ABSENT && mayBeRemoved.test(version.getKey())) {
+                    result = KeyVersions.addVersion(result, versions.variant(), version.getKey(), Marker.UNKNOWN);
+                }
+            }
+            return result;
+        });
+    }
+
+    long getHistoryMillis() {
+        return historyMillis;
     }
 
     boolean isCompacted() {
@@ -178,9 +213,9 @@ final class BroadcastTable implements VersionedTable {
         historyStartMillis = Math.max(historyStartMillis, startMillis);
     }
 
-    /** Drops the versions that the log may have removed too. */
+    /** Drops the versions that the log may have removed too. An unread partition may have older ones after the complete time. */
     void dropHistory(long nowMillis) {
-        long limitMillis = computeCompactionLimit(nowMillis);
+        long limitMillis = Math.min(computeCompactionLimit(nowMillis), completeTimeMillis);
         while (!replacements.isEmpty() && replacements.element().timeMillis() <= limitMillis) {
             Replacement replacement = replacements.remove();
             raiseHistoryStart(replacement.timeMillis());
@@ -195,10 +230,6 @@ final class BroadcastTable implements VersionedTable {
 
     long getCompleteTime() {
         return completeTimeMillis;
-    }
-
-    long getUpdateCount() {
-        return updateCount.get();
     }
 
     int getKeyCount() {

@@ -2,8 +2,8 @@ package io.keylane.engine.broadcast;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.broadcast.BroadcastState;
-import io.keylane.api.connector.PartitionOffset;
 import io.keylane.engine.keyed.VersionedTable;
+import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,31 +11,31 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The broadcast states of one worker. They outlive its attempts, and no checkpoint includes them. Thread ownership: the main loop. */
+/** The broadcast states of one worker. They outlive its attempts, and no checkpoint includes their entries. Thread ownership: the main loop. */
 public final class BroadcastTables {
     private final List<BroadcastState<?, ?>> states;
-    private final List<BroadcastTable> tables;
+    private final List<BroadcastIdentity> identities;
+    private final List<ReloadableTable> tables;
     private final List<BroadcastFollower<?>> followers = new ArrayList<>();
     private int loadedCount;
     private boolean isClosed;
 
     /** No task may use the sources of {@code states}. */
-    public BroadcastTables(List<BroadcastState<?, ?>> states) {
+    public BroadcastTables(List<BroadcastState<?, ?>> states, List<BroadcastIdentity> identities) {
+        this.identities = identities;
         this.states = states;
-        tables = states.stream().map(state -> new BroadcastTable(state.name())).toList();
+        tables = states.stream().map(state -> new ReloadableTable(state.name())).toList();
     }
 
     /** Checks the broadcast sources of {@code graph}, and describes what all workers must agree on. It blocks. */
-    public static List<String> discoverIdentities(JobGraph graph) {
-        List<String> identities = new ArrayList<>();
+    public static List<BroadcastIdentity> discoverIdentities(JobGraph graph) {
+        List<BroadcastIdentity> identities = new ArrayList<>();
         for (BroadcastState<?, ?> state : graph.getBroadcastStates()) {
             state.source().discoverHistoryMillis();
-            identities.add(
-                    "broadcast %s %d".formatted(state.name(), state.source().getActivationDelayMillis()));
-            state.source().getRecords().discoverPartitions().stream()
-                    .map(PartitionOffset::identity)
-                    .distinct()
-                    .forEach(identities::add);
+            identities.add(BroadcastIdentity.describeSource(
+                    state.name(),
+                    state.source().getActivationDelayMillis(),
+                    state.source().getRecords().discoverPartitions()));
         }
         return identities;
     }
@@ -60,6 +60,7 @@ public final class BroadcastTables {
         for (BroadcastState<?, ?> state : states) {
             followers.add(new BroadcastFollower<>(
                     state.source(),
+                    identities.get(state.index()),
                     tables.get(state.index()),
                     environment.createLoop("broadcast-" + state.index()),
                     environment::getEpochMillis,

@@ -8,16 +8,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The versions of one key, ordered by activation time and partition, so that the order in which partitions are read has no effect. The
  * newest is inline, because most keys have only that one. One thread writes, and any thread reads.
+ *
+ * <p>A log compacts each encoding of a key separately, so a tombstone removes only the value of its own variant. A key has the newest value
+ * that any variant has; compaction then changes no result.
+ *
+ * @param variant see {@link io.keylane.api.broadcast.BroadcastUpdate#keyVariant}
+ * @param next the versions of the key's next variant
  */
 record KeyVersions(
         long timeMillis,
         int partition,
         Object value,
-        @Nullable ConcurrentSkipListMap<Position, Object> older) {
+        @Nullable ConcurrentSkipListMap<Position, Object> older,
+        int variant,
+        @Nullable KeyVersions next) {
     /** The values that are not the job's. */
     enum Marker {
         ABSENT,
-        /** Compaction may have removed the key's last valid record. */
+        /** Compaction may have removed the key's last valid record or its tombstone. */
         UNKNOWN
     }
 
@@ -30,59 +38,105 @@ record KeyVersions(
         }
     }
 
-    /** Returns the replacement of this object. The version replaces an earlier one at the same position. */
-    KeyVersions addVersion(long newTimeMillis, int newPartition, Object newValue) {
+    static @Nullable KeyVersions findVariant(@Nullable KeyVersions first, int variant) {
+        return first == null || first.variant == variant ? first : findVariant(first.next, variant);
+    }
+
+    /** Returns the replacement of {@code first}. The version replaces an earlier one of its variant at the same position. */
+    static KeyVersions addVersion(@Nullable KeyVersions first, int variant, Position position, Object value) {
+        if (first == null) {
+            return new KeyVersions(position.timeMillis, position.partition, value, null, variant, null);
+        }
+        return first.variant == variant
+                ? first.addVersion(position, value)
+                : first.withNext(addVersion(first.next, variant, position, value));
+    }
+
+    private KeyVersions addVersion(Position added, Object newValue) {
         var newest = new Position(timeMillis, partition);
-        var added = new Position(newTimeMillis, newPartition);
         if (added.equals(newest)) {
-            return new KeyVersions(timeMillis, partition, newValue, older);
+            return new KeyVersions(timeMillis, partition, newValue, older, variant, next);
         }
         var history = older == null ? new ConcurrentSkipListMap<Position, Object>(Position.ORDER) : older;
         if (Position.ORDER.compare(added, newest) < 0) {
             history.put(added, newValue);
-            return new KeyVersions(timeMillis, partition, value, history);
+            return new KeyVersions(timeMillis, partition, value, history, variant, next);
         }
         history.put(newest, value);
-        return new KeyVersions(newTimeMillis, newPartition, newValue, history);
+        return new KeyVersions(added.timeMillis, added.partition, newValue, history, variant, next);
+    }
+
+    private KeyVersions withNext(@Nullable KeyVersions newNext) {
+        return new KeyVersions(timeMillis, partition, value, older, variant, newNext);
+    }
+
+    /** Returns whether this variant has a version in {@code searchedPartition}. */
+    boolean hasVersionIn(int searchedPartition) {
+        return partition == searchedPartition
+                || (older != null
+                        && older.descendingKeySet().stream()
+                                .anyMatch(position -> position.partition == searchedPartition));
+    }
+
+    /** Returns the version of this variant that applies at {@code readTimeMillis}, or null. */
+    Map.@Nullable Entry<Position, Object> findVersion(long readTimeMillis) {
+        if (readTimeMillis >= timeMillis) {
+            return Map.entry(new Position(timeMillis, partition), value);
+        }
+        return older == null ? null : older.floorEntry(Position.createLast(readTimeMillis));
     }
 
     Object findValue(long readTimeMillis) {
-        if (readTimeMillis >= timeMillis) {
+        if (next == null && readTimeMillis >= timeMillis) {
             return value;
         }
-        Map.Entry<Position, Object> version =
-                older == null ? null : older.floorEntry(Position.createLast(readTimeMillis));
-        return version == null ? Marker.ABSENT : version.getValue();
+        Position newest = null;
+        Object result = Marker.ABSENT;
+        for (KeyVersions versions = this; versions != null; versions = versions.next) {
+            Map.Entry<Position, Object> version = versions.findVersion(readTimeMillis);
+            if (version != null && version.getValue() != Marker.ABSENT) {
+                int order = newest == null ? 1 : Position.ORDER.compare(version.getKey(), newest);
+                if (order >= 0) {
+                    newest = version.getKey();
+                    // Positions do not order two variants within one millisecond.
+                    result = order == 0 ? Marker.UNKNOWN : version.getValue();
+                }
+            }
+        }
+        return result;
     }
 
     /** Returns the latest activation time that is at most {@code readTimeMillis}, or {@link Long#MIN_VALUE}. */
     long findPreviousActivation(long readTimeMillis) {
-        if (readTimeMillis >= timeMillis) {
-            return timeMillis;
-        }
-        Position position = older == null ? null : older.floorKey(Position.createLast(readTimeMillis));
-        return position == null ? Long.MIN_VALUE : position.timeMillis();
+        Map.Entry<Position, Object> version = findVersion(readTimeMillis);
+        return Math.max(
+                version == null ? Long.MIN_VALUE : version.getKey().timeMillis(),
+                next == null ? Long.MIN_VALUE : next.findPreviousActivation(readTimeMillis));
     }
 
     /** Returns the earliest activation time after {@code readTimeMillis}, or {@link Long#MAX_VALUE}. */
     long findNextActivation(long readTimeMillis) {
+        long otherMillis = next == null ? Long.MAX_VALUE : next.findNextActivation(readTimeMillis);
         if (readTimeMillis >= timeMillis) {
-            return Long.MAX_VALUE;
+            return otherMillis;
         }
         Position position = older == null ? null : older.higherKey(Position.createLast(readTimeMillis));
-        return position == null ? timeMillis : position.timeMillis();
+        return Math.min(otherMillis, position == null ? timeMillis : position.timeMillis());
     }
 
     /** Drops what no read from {@code startMillis} on needs. Returns the replacement of this object, or null if nothing remains. */
     @Nullable
     KeyVersions dropHistory(long startMillis) {
+        KeyVersions remaining = next == null ? null : next.dropHistory(startMillis);
         if (startMillis >= timeMillis) {
-            return value == Marker.ABSENT ? null : new KeyVersions(timeMillis, partition, value, null);
+            return value == Marker.ABSENT
+                    ? remaining
+                    : new KeyVersions(timeMillis, partition, value, null, variant, remaining);
         }
         Position first = older == null ? null : older.floorKey(Position.createLast(startMillis));
         if (older != null && first != null) {
             older.headMap(first).clear();
         }
-        return this;
+        return withNext(remaining);
     }
 }

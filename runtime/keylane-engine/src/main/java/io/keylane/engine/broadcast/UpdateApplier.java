@@ -2,10 +2,12 @@ package io.keylane.engine.broadcast;
 
 import io.keylane.api.broadcast.BroadcastSource;
 import io.keylane.api.broadcast.BroadcastUpdate;
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.engine.broadcast.KeyVersions.Marker;
+import io.keylane.engine.broadcast.KeyVersions.Position;
 import io.keylane.engine.keyed.RedactedException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,10 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies the records of a broadcast source to its table, and tracks the partitions. Thread ownership: the follower's loop. */
+/** Applies the records of a broadcast source to a new table, from the start of the log, and tracks the partitions. Thread ownership: the follower's loop. */
 final class UpdateApplier<T> implements SourceOutput<T> {
     private static final Logger LOG = LoggerFactory.getLogger(UpdateApplier.class);
 
@@ -26,7 +29,6 @@ final class UpdateApplier<T> implements SourceOutput<T> {
         long offset;
         int generation;
         long watermark = Long.MIN_VALUE;
-        boolean hasGap;
 
         Partition(String identity) {
             this.identity = identity;
@@ -37,27 +39,71 @@ final class UpdateApplier<T> implements SourceOutput<T> {
     private final BroadcastTable table;
     private final LongSupplier wallClockMillis;
     private final long delayMillis;
+    private final boolean isSequential;
+    private final long tombstoneMillis;
+    private final long startMillis;
+    private final Counter updates;
     private final Counter invalidUpdates;
     private final Counter lateUpdates;
     private final Map<Integer, Partition> partitions = new TreeMap<>();
 
+    /** Null once the table is loaded. */
+    private @Nullable HistoryAudit<T> audit;
+
+    private @Nullable String reloadCause;
+
+    /** It blocks. */
     UpdateApplier(
             BroadcastSource<T, ?, ?> source,
             BroadcastTable table,
+            int partitionCount,
             LongSupplier wallClockMillis,
             MeterRegistry registry) {
         this.source = source;
         this.table = table;
         this.wallClockMillis = wallClockMillis;
         delayMillis = source.getActivationDelayMillis();
+        isSequential = source.getRecords().isSequential();
+        tombstoneMillis = source.discoverTombstoneMillis();
+        startMillis = wallClockMillis.getAsLong();
+        audit = new HistoryAudit<>(table, source.createPlacementCheck(partitionCount), delayMillis);
+        updates = registry.counter("keylane.broadcast.updates", "state", table.getName());
         invalidUpdates = registry.counter("keylane.broadcast.invalid.updates", "state", table.getName());
         lateUpdates = registry.counter("keylane.broadcast.late.updates", "state", table.getName());
+    }
+
+    BroadcastTable getTable() {
+        return table;
+    }
+
+    /** Returns why the table must not become complete at any later time, or null. */
+    @Nullable
+    String findReloadCause() {
+        return reloadCause;
+    }
+
+    int getPartitionCount() {
+        return partitions.size();
+    }
+
+    boolean isLoaded() {
+        return audit == null;
+    }
+
+    /** Follows the last record that existed when the load began. */
+    void finishLoad() {
+        Objects.requireNonNull(audit).restrictTable(wallClockMillis.getAsLong());
+        audit = null;
     }
 
     /** Adds the partitions that are new, and returns the position of each. */
     List<PartitionOffset> addPartitions(List<PartitionOffset> discovered) {
         for (PartitionOffset start : discovered) {
             if (partitions.putIfAbsent(start.partition(), new Partition(start.identity())) == null) {
+                if (delayMillis > 0 && start.offset() > 0) {
+                    throw new ConnectorException("partition=%d has deleted its records before offset=%d"
+                            .formatted(start.partition(), start.offset()));
+                }
                 advanceOffset(start.partition(), start.offset());
             }
         }
@@ -77,7 +123,7 @@ final class UpdateApplier<T> implements SourceOutput<T> {
 
     Map<Integer, LongSupplier> requestEndOffsets(SourceReader<T> reader) {
         Map<Integer, LongSupplier> endOffsets = new TreeMap<>();
-        partitions.keySet().forEach(index -> endOffsets.put(index, reader.requestEndOffset(index)));
+        partitions.keySet().forEach(index -> endOffsets.put(index, reader.requestEndOffsetAfterAppends(index)));
         return endOffsets;
     }
 
@@ -99,26 +145,35 @@ final class UpdateApplier<T> implements SourceOutput<T> {
     public void emitRecord(int partition, long offset, T record) {
         advanceOffset(partition, offset);
         BroadcastUpdate<?, ?> update = source.decodeUpdate(record);
-        Object key = update.key();
-        long activationMillis = update.timeMillis() + delayMillis;
+        if (audit == null && update.isUntimed()) {
+            reloadCause = "the record at partition=%d, offset=%d has no append time".formatted(partition, offset);
+        }
+        if (reloadCause == null) {
+            applyUpdate(partition, offset, record, update);
+        }
+        getPartition(partition).offset = offset + 1;
+    }
+
+    private void applyUpdate(int partition, long offset, T record, BroadcastUpdate<?, ?> update) {
+        int variant = table.isCompacted() ? update.keyVariant() : 0;
+        long activationMillis =
+                (audit == null ? update.timeMillis() : audit.addRecord(partition, record, update, variant))
+                        + delayMillis;
         RuntimeException failure = update.failure();
         if (failure != null) {
-            invalidUpdates.increment();
-            LOG.error(
-                    "Broadcast state '{}' ignores the invalid record at partition={}, offset={}: {}",
-                    table.getName(),
-                    partition,
-                    offset,
-                    RedactedException.describeException(failure));
-            if (key != null && mayHaveLostValue(key, partition, update.timeMillis())) {
-                table.addVersion(key, Marker.UNKNOWN, activationMillis, partition, true);
-            }
-        } else if (table.addVersion(
-                Objects.requireNonNull(key),
-                Objects.requireNonNullElse(update.value(), Marker.ABSENT),
-                activationMillis,
-                partition,
-                delayMillis > 0)) {
+            reportInvalidRecord(partition, offset, RedactedException.describeException(failure));
+            return;
+        }
+        Object key = Objects.requireNonNull(update.key());
+        if (update.value() == null && table.hasOtherValue(key, variant)) {
+            reportInvalidRecord(
+                    partition, offset, "a value has other bytes for this key, and needs a tombstone with those bytes");
+        }
+        updates.increment();
+        // The records of a sequential source arrive in their order, so that their partitions do not break ties.
+        var position = new Position(activationMillis, isSequential ? 0 : partition);
+        Object value = Objects.requireNonNullElse(update.value(), Marker.ABSENT);
+        if (table.addVersion(key, variant, value, position, delayMillis > 0)) {
             lateUpdates.increment();
             LOG.error(
                     "Broadcast state '{}' was already read at or after the activation time {} of partition={}, offset={}, so a replay may"
@@ -129,25 +184,33 @@ final class UpdateApplier<T> implements SourceOutput<T> {
                     offset,
                     BroadcastFollower.computeMaxSkewMillis(delayMillis));
         }
-        getPartition(partition).offset = offset + 1;
     }
 
-    /** Compaction keeps the last record of a key, also if that is invalid. */
-    private boolean mayHaveLostValue(Object key, int partition, long timeMillis) {
-        return getPartition(partition).hasGap
-                && !table.containsKey(key)
-                && timeMillis <= table.computeCompactionLimit(wallClockMillis.getAsLong()) + delayMillis;
+    private void reportInvalidRecord(int partition, long offset, String reason) {
+        invalidUpdates.increment();
+        LOG.error(
+                "Broadcast state '{}' ignores the invalid record at partition={}, offset={}: {}",
+                table.getName(),
+                partition,
+                offset,
+                reason);
+    }
+
+    @Override
+    public void reportRemovedRecords(int partition, long maxTimeMillis) {
+        long nowMillis = wallClockMillis.getAsLong();
+        if (audit == null) {
+            reloadCause = "partition=%d has removed unread records, which may include tombstones".formatted(partition);
+        } else if (nowMillis - startMillis > tombstoneMillis) {
+            reloadCause = "the load has outlasted the log's retention of tombstones, %d ms".formatted(tombstoneMillis);
+        } else {
+            audit.addRemoval(partition, Math.min(maxTimeMillis, nowMillis + delayMillis));
+        }
     }
 
     @Override
     public void advanceOffset(int partition, long nextOffset) {
         Partition state = getPartition(partition);
-        if (nextOffset > state.offset && table.isCompacted()) {
-            // A removed record cannot be distinguished from a transaction marker. The second delay covers the skew of
-            // the clocks.
-            state.hasGap = true;
-            table.raiseHistoryStart(table.computeCompactionLimit(wallClockMillis.getAsLong()) + 2 * delayMillis);
-        }
         state.offset = Math.max(state.offset, nextOffset);
     }
 

@@ -13,6 +13,7 @@ import io.keylane.api.graph.Operation;
 import io.keylane.engine.broadcast.BroadcastTables;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.output.DestinationOverlap;
+import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.DeclaredSource;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
@@ -24,12 +25,11 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A job that is ready to run on one worker.
  *
- * @param sharedArguments what all workers must agree on besides the graph, including the identities of the broadcast sources
+ * @param sharedArguments what all workers must agree on besides the graph and {@code broadcasts}
  * @param graphs one per task slot, with open sinks; a slot's loop uses its graph in all attempts
  * @param discoveryGraph a graph that no task uses, whose sources and sinks discover partitions
  * @param startPositions each source partition, at the offset where a new job starts
@@ -45,7 +45,8 @@ public record PreparedJob(
         Map<String, Integer> sinkPartitionCounts,
         Map<String, KeyMovement> keyMovements,
         Map<String, List<PartitionBoundary>> boundaries,
-        List<DeclaredSource> sources) {
+        List<DeclaredSource> sources,
+        List<BroadcastIdentity> broadcasts) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
         if (taskCount < 1) {
@@ -71,17 +72,15 @@ public record PreparedJob(
         openSinks(discoveryGraph);
         return new PreparedJob(
                 job.getName(),
-                Stream.concat(
-                                job.selectSharedArguments(arguments).stream(),
-                                BroadcastTables.discoverIdentities(discoveryGraph).stream())
-                        .toList(),
+                List.copyOf(job.selectSharedArguments(arguments)),
                 List.copyOf(graphs),
                 discoveryGraph,
                 List.copyOf(startPositions),
                 PartitionDiscovery.discoverSinkPartitions(discoveryGraph),
                 keyMovements,
                 boundaries,
-                List.copyOf(sources));
+                List.copyOf(sources),
+                BroadcastTables.discoverIdentities(discoveryGraph));
     }
 
     public PreparedJob withName(String newName) {
@@ -94,7 +93,8 @@ public record PreparedJob(
                 sinkPartitionCounts,
                 keyMovements,
                 boundaries,
-                sources);
+                sources,
+                broadcasts);
     }
 
     List<StateSchema> describeSchemas() {
@@ -182,6 +182,7 @@ public record PreparedJob(
                     Long.toString(schema.ttlMillis()),
                     ""));
         }
+        broadcasts.forEach(description::append);
         for (String argument : sharedArguments) {
             description.append(argument.length()).append(' ').append(argument);
         }

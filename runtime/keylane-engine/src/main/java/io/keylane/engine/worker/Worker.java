@@ -118,7 +118,7 @@ public final class Worker implements MessageHandler {
                 new EffectBudget(settings.maxEffectBytes(), job.graphs().size(), settings.heapBytes()),
                 settings,
                 registry,
-                new BroadcastTables(job.discoveryGraph().getBroadcastStates()));
+                new BroadcastTables(job.discoveryGraph().getBroadcastStates(), job.broadcasts()));
         this.transport = environment.getTransport();
         this.link = new CoordinatorLink(environment, coordinators, this::createReports);
         host = new AttemptHost(link::scheduleReport, this::handleExchangeMessage);
@@ -146,7 +146,8 @@ public final class Worker implements MessageHandler {
                 job.getDestinationId(),
                 job.computeExchangeFingerprint(),
                 guest != null,
-                job.sources());
+                job.sources(),
+                job.broadcasts());
         startOffsetLookup = new StartOffsetLookup(context, this::getDiscoveryLoop);
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);

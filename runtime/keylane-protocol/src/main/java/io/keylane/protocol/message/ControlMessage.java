@@ -3,6 +3,7 @@ package io.keylane.protocol.message;
 import io.keylane.api.connector.MergeProgress;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.protocol.AlignmentPlan;
+import io.keylane.protocol.BroadcastIdentity;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DeclaredSource;
 import io.keylane.protocol.DeferredOutput;
@@ -79,7 +80,8 @@ public sealed interface ControlMessage extends Message {
             String destinationId,
             String exchangeFingerprint,
             boolean hasLocalRecovery,
-            List<DeclaredSource> sources)
+            List<DeclaredSource> sources,
+            List<BroadcastIdentity> broadcasts)
             implements ControlMessage {
         public List<String> listSourceNames() {
             return sources.stream().map(DeclaredSource::name).toList();
@@ -129,7 +131,8 @@ public sealed interface ControlMessage extends Message {
                     destinationId,
                     exchangeFingerprint,
                     hasLocalRecovery,
-                    sources);
+                    sources,
+                    broadcasts);
         }
 
         public WorkerRegistration withAssignment() {
@@ -151,7 +154,8 @@ public sealed interface ControlMessage extends Message {
                     destinationId,
                     exchangeFingerprint,
                     hasLocalRecovery,
-                    sources);
+                    sources,
+                    broadcasts);
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.CheckpointMode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,141 @@ class BroadcastScenarioTest {
         cluster.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.sumCounters("keylane.broadcast.late.updates")).isOne();
+    }
+
+    @Test
+    void keepsKeyDeletedIfTombstoneIsLoadedBeforeValue() {
+        for (int index = 0; index < 30; index++) {
+            rules.appendRule("limit", "v" + index);
+        }
+        rules.addPartition();
+        appendEntry(1, "limit", null, 0);
+        cluster.simulation.runFor(HISTORY.plusSeconds(2));
+        restartWorkers();
+
+        assertThat(decideNow()).isEqualTo("null{}");
+    }
+
+    @Test
+    void refusesValueWhoseTombstoneAnotherPartitionMayHaveRemoved() {
+        rules.addPartition();
+        appendEntry(1, "limit", null, 0);
+        appendEntry(1, "other", null, 0);
+        cluster.simulation.runFor(HISTORY.plusSeconds(2));
+        rules.removeEntries(1, 0);
+        assertThat(decideNow()).isEqualTo("null{}");
+        restartWorkers();
+
+        assertThat(decideNow()).isEqualTo(RuleJob.REFUSED);
+        appendEntry(1, "limit", "new", 0);
+        restartWorkers();
+        assertThat(decideNow()).isEqualTo("new{limit=new}");
+    }
+
+    @Test
+    void removesOnlyValueWithKeyBytesOfTombstone() {
+        appendEntry(0, "limit", null, 1);
+        appendEntry(0, "other", null, 0);
+        cluster.simulation.runFor(HISTORY.plusSeconds(2));
+        assertThat(decideNow()).isEqualTo("old{limit=old}");
+        assertThat(cluster.sumCounters("keylane.broadcast.invalid.updates")).isEqualTo(2);
+        rules.removeEntries(0, 1);
+        restartWorkers();
+        assertThat(decideNow()).isEqualTo("old{limit=old}");
+
+        appendEntry(0, "limit", "new", 1);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(decideNow()).isEqualTo("new{limit=new}");
+        appendEntry(0, "limit", null, 0);
+        appendEntry(0, "limit", null, 1);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(decideNow()).isEqualTo("null{}");
+    }
+
+    @Test
+    void refusesVersionThatFormerSettingsHaveRemoved() {
+        rules.appendRule("other", null);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        long oldMillis = rules.getClockMillis();
+        rules.appendRule("limit", "new");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        rules.removeEntries(0, 0);
+        restartWorkers();
+
+        assertThat(decideAt(oldMillis)).isEqualTo(RuleJob.REFUSED);
+        assertThat(decideNow()).isEqualTo("new{limit=new}");
+    }
+
+    @Test
+    void appliesUpdateAfterRecordWithTimeOfProducer() {
+        rules.appendEntry(new RuleLog.Entry(0, "limit", "untimed", rules.getClockMillis() + 3_000_000, 0, true));
+        long untimedMillis = rules.getClockMillis();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        rules.appendRule("limit", "new");
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(decideNow()).isEqualTo("new{limit=new}");
+        restartWorkers();
+
+        assertThat(decideNow()).isEqualTo("new{limit=new}");
+        assertThat(decideAt(untimedMillis)).isEqualTo(RuleJob.REFUSED);
+    }
+
+    @Test
+    void reloadsAfterMissingTombstone() {
+        cluster.startedWorkers.forEach(worker -> worker.connection().stallEndMillis = rules.getClockMillis() + 15_000);
+        rules.appendRule("limit", null);
+        rules.appendRule("other", null);
+        rules.removeEntries(0, 0, 1);
+        cluster.simulation.runFor(Duration.ofSeconds(17));
+
+        assertThat(decideNow()).isEqualTo("null{}");
+    }
+
+    @Test
+    void repeatsLoadThatOutlastsTombstones() {
+        rules.tombstoneMillis = 5000;
+        cluster.killWorker(1);
+        RuleLog.Connection connection = cluster.startWorker(0, 2).connection();
+        rules.unreplicatedCount = 1;
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        connection.stallEndMillis = rules.getClockMillis() + 15_000;
+        rules.appendRule("limit", null);
+        rules.appendRule("other", null);
+        rules.removeEntries(0, 0, 1);
+        rules.unreplicatedCount = 0;
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(decideNow()).isEqualTo("null{}");
+    }
+
+    @Test
+    void continuesAfterLogHasTruncatedUnreadRecord() {
+        rules.unreplicatedCount = 1;
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        rules.unreplicatedCount = 0;
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(decideNow()).isEqualTo("old{limit=old}");
+    }
+
+    @Test
+    void refusesWorkerWithReplacedTopic() {
+        decideNow();
+        List<String> refusals = new ArrayList<>();
+        cluster.onRefusal = refusals::add;
+        rules.identity = "replaced";
+        restartWorkers();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(refusals).hasSize(2).allMatch(reason -> reason.contains("worker.confirmed-removals=rules"));
+    }
+
+    private void appendEntry(int partition, String key, String value, int keyVariant) {
+        rules.appendEntry(new RuleLog.Entry(partition, key, value, rules.getClockMillis(), keyVariant, false));
+    }
+
+    private String decideNow() {
+        return decideAt(rules.getClockMillis());
     }
 
     private void restartWorkers() {

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 
@@ -42,6 +43,7 @@ final class RuleCluster {
     final List<WorkerProcess> startedWorkers = new ArrayList<>();
     boolean isChained;
     boolean hasLocalRecovery;
+    Consumer<String> onRefusal = Assertions::fail;
 
     private final SimulatedLog log;
     private final InputLog<Payment> input = new InputLog<>(PARTITION_COUNT);
@@ -90,7 +92,7 @@ final class RuleCluster {
                 hasLocalRecovery ? PreparedJob.prepareJob(job, List.of(), taskCount) : null,
                 WorkerSettings.createDefault(TaskLimits.createDefault(1 << 20)),
                 process.meters(),
-                Assertions::fail);
+                onRefusal);
         process.node().getMainLoop().execute(worker::start);
         startedWorkers.add(process);
         return process;

@@ -26,10 +26,17 @@ final class RuleLog {
     static final long ACTIVATION_DELAY_MILLIS = 750;
     static final String INVALID_VALUE = "invalid";
 
-    record Entry(int partition, String key, @Nullable String value, long appendMillis) {}
+    record Entry(
+            int partition, String key, @Nullable String value, long appendMillis, int keyVariant, boolean isUntimed) {}
 
     /** The offset of the broker's clock. */
     long skewMillis;
+
+    String identity = "rules";
+    long tombstoneMillis = BroadcastSource.UNLIMITED_HISTORY;
+
+    /** Counts records that only the leader has. */
+    int unreplicatedCount;
 
     private final SimulatedCluster simulation;
     private final long historyMillis;
@@ -52,9 +59,19 @@ final class RuleLog {
 
     void appendRule(String key, @Nullable String value) {
         int partition = Math.floorMod(key.hashCode(), partitions.size());
-        var entry = new Entry(partition, key, value, getClockMillis() + skewMillis);
-        partitions.get(partition).add(entry);
+        appendEntry(new Entry(partition, key, value, getClockMillis() + skewMillis, 0, false));
+    }
+
+    void appendEntry(Entry entry) {
+        partitions.get(entry.partition()).add(entry);
         allEntries.add(entry);
+    }
+
+    /** Acts like a cleaner with any settings. */
+    void removeEntries(int partition, int... offsets) {
+        for (int offset : offsets) {
+            partitions.get(partition).set(offset, null);
+        }
     }
 
     /** Removes each record that a record older than the history has replaced. */
@@ -99,10 +116,14 @@ final class RuleLog {
 
         @Override
         public BroadcastUpdate<String, String> decodeUpdate(Entry entry) {
-            return INVALID_VALUE.equals(entry.value())
-                    ? new BroadcastUpdate<>(
-                            entry.key(), null, entry.appendMillis(), new InvalidRecordException("invalid"))
-                    : new BroadcastUpdate<>(entry.key(), entry.value(), entry.appendMillis());
+            boolean isInvalid = INVALID_VALUE.equals(entry.value());
+            return new BroadcastUpdate<>(
+                    entry.key(),
+                    isInvalid ? null : entry.value(),
+                    entry.appendMillis(),
+                    isInvalid ? new InvalidRecordException("invalid") : null,
+                    entry.keyVariant(),
+                    entry.isUntimed());
         }
 
         @Override
@@ -116,9 +137,14 @@ final class RuleLog {
         }
 
         @Override
+        public long discoverTombstoneMillis() {
+            return tombstoneMillis;
+        }
+
+        @Override
         public List<PartitionOffset> discoverPartitions() {
             return IntStream.range(0, partitions.size())
-                    .mapToObj(partition -> new PartitionOffset(partition, "rules", 0))
+                    .mapToObj(partition -> new PartitionOffset(partition, identity, 0))
                     .toList();
         }
 
@@ -136,10 +162,12 @@ final class RuleLog {
 
         private final class Reader implements SourceReader<Entry> {
             private final int[] offsets;
+            private final int[] readOffsets;
             private int partition;
 
             Reader(int[] offsets) {
                 this.offsets = offsets;
+                readOffsets = offsets.clone();
             }
 
             /** Emits a few records of one partition, so that workers read the partitions in different orders. */
@@ -159,6 +187,10 @@ final class RuleLog {
                         int offset = offsets[partition]++;
                         Entry entry = partitions.get(partition).get(offset);
                         if (entry != null) {
+                            if (offset > readOffsets[partition]) {
+                                output.reportRemovedRecords(partition, entry.appendMillis());
+                            }
+                            readOffsets[partition] = offset + 1;
                             output.emitRecord(partition, offset, entry);
                             recordCount++;
                         }
@@ -173,7 +205,7 @@ final class RuleLog {
                     alignment.reportAddedPartitions();
                     return () -> Long.MAX_VALUE;
                 }
-                long endOffset = partitions.get(requestedPartition).size();
+                long endOffset = partitions.get(requestedPartition).size() + (long) unreplicatedCount;
                 return () -> endOffset;
             }
 

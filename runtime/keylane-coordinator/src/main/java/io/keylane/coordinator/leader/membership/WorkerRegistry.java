@@ -3,6 +3,7 @@ package io.keylane.coordinator.leader.membership;
 import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.planning.PositionPlanner;
 import io.keylane.coordinator.state.Attempt;
+import io.keylane.coordinator.state.BroadcastSources;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.EpochVector;
 import io.keylane.protocol.NodeEndpoint;
@@ -319,6 +320,11 @@ public final class WorkerRegistry {
                     ("job='%s' has output that a destination has refused, and only its previous version can publish that. Start a"
                                     + " worker of that version, or export the state and import it with --replace")
                             .formatted(registration.jobName()));
+            return;
+        }
+        String broadcastConflict = hasConflict || job == null ? null : BroadcastSources.findConflict(job, registration);
+        if (broadcastConflict != null) {
+            refuseWorker(session, broadcastConflict);
             return;
         }
         session.isAdmitted = !hasConflict;
