@@ -2,6 +2,7 @@ package io.keylane.protocol;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,14 +26,14 @@ public record TimeRanges(List<Range> ranges) {
         return endMillis == Long.MIN_VALUE ? EMPTY : new TimeRanges(List.of(new Range(Long.MIN_VALUE, endMillis)));
     }
 
-    /** Returns the union for each name. A null map is empty. */
+    /** Returns the union for each name, in the order of the names and in a map like a decoded one. A null map is empty. */
     public static Map<String, TimeRanges> mergeMaps(
             @Nullable Map<String, TimeRanges> left, @Nullable Map<String, TimeRanges> right) {
         Map<String, TimeRanges> merged = left == null ? new TreeMap<>() : new TreeMap<>(left);
         if (right != null) {
             right.forEach((name, times) -> merged.merge(name, times, TimeRanges::addTimes));
         }
-        return merged;
+        return new LinkedHashMap<>(merged);
     }
 
     public TimeRanges addTimes(TimeRanges other) {
