@@ -42,6 +42,11 @@ public final class KafkaTopics {
         return topics;
     }
 
+    /** Makes the next {@link #findTopics} ask Kafka again. It is for a command that loads a later version of a job, not for jobs. */
+    public static void clearCache() {
+        TOPICS_BY_CLUSTER.clear();
+    }
+
     /** Adds the source {@code name.TOPIC} for each of {@code topics}, and returns their union. */
     public static <T> DataStream<T> readTopics(
             JobGraph graph, String name, Collection<String> topics, Function<String, Source<T>> createSource) {

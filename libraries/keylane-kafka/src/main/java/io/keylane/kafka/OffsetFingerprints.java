@@ -1,6 +1,10 @@
 package io.keylane.kafka;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.Source;
+import io.keylane.kafka.client.LogScanner;
+import io.keylane.kafka.client.OffsetQuery;
+import io.keylane.kafka.client.RetryLoop;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -13,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -24,24 +29,28 @@ import org.jspecify.annotations.Nullable;
  * Identifies an offset of one partition by the committed records before it, which a mirror has at other offsets. Methods block.
  *
  * <p>A fingerprint is {@code TIMESTAMP:COUNT:DIGEST}: the timestamp of the last such record, and the number and SHA-256 of all that have
- * this timestamp. The count distinguishes equal records.
+ * this timestamp. The count distinguishes equal records. If Kafka may have removed some of them, the count is 0 and the digest
+ * is that of the last record, which must then be unique in a mirror.
  */
 final class OffsetFingerprints implements AutoCloseable {
     /** No committed record has ever preceded the offset. */
     private static final String START = "start";
 
-    /** Retention has removed all records before the offset. */
-    private static final String EXPIRED = "expired";
+    /** How far before an offset the first copy of a later duplicate is searched. */
+    private static final int DUPLICATE_LOOKBACK_OFFSETS = 100_000;
 
+    private static final int FETCH_BYTES = 64 << 10;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
     private final KafkaConsumer<byte[], byte[]> consumer;
+    private final SharedClients clients;
     private final TopicPartition partition;
     private Iterator<ConsumerRecord<byte[], byte[]>> fetchedRecords = Collections.emptyIterator();
 
     OffsetFingerprints(ClientProperties properties, TopicPartition partition) {
         this.partition = partition;
+        clients = SharedClients.forProperties(properties);
         Map<String, Object> config = new HashMap<>(properties.createConsumerConfig());
         config.put(ConsumerConfig.CLIENT_ID_CONFIG, "keylane-fingerprint-" + partition);
         consumer = new KafkaConsumer<>(config);
@@ -49,36 +58,137 @@ final class OffsetFingerprints implements AutoCloseable {
     }
 
     String computeFingerprint(long offset) {
-        long startOffset = Objects.requireNonNull(
-                consumer.beginningOffsets(List.of(partition)).get(partition));
+        long startOffset = getStartOffset();
+        long endOffset = getEndOffset(OffsetQuery.Target.HIGH_WATERMARK);
+        if (offset > endOffset) {
+            throw new ConnectorException(
+                    "%s ends at offset=%d, before offset=%d".formatted(partition, endOffset, offset));
+        }
         ConsumerRecord<byte[], byte[]> last = findLastRecord(startOffset, offset);
-        if (last == null) {
-            return startOffset == 0 ? START : EXPIRED;
+        if (last == null && startOffset > 0) {
+            return Source.EXPIRED_FINGERPRINT;
+        } else if (!hasAllOffsets(last == null ? 0 : last.offset(), offset)) {
+            throw new ConnectorException(
+                    "Kafka has removed the last records before offset=%d of %s, as compaction does. Let the job catch up with the topic"
+                            .formatted(offset, partition));
+        } else if (last == null) {
+            return START;
         }
         var digest = new RecordDigest(last.timestamp());
-        readRecords(digest, Long.MAX_VALUE, offset);
-        return digest.formatFingerprint();
+        long firstOffset = readRecords(digest, Long.MAX_VALUE, offset);
+        return digest.recordCount > 0 && hasAllOffsets(Math.max(0, firstOffset - 1), offset)
+                ? digest.formatFingerprint(digest.recordCount)
+                : formatSingleRecord(last);
     }
 
     long findOffset(String fingerprint) {
-        if (fingerprint.equals(EXPIRED)) {
+        long startOffset = getStartOffset();
+        long endOffset = getEndOffset(OffsetQuery.Target.LAST_STABLE);
+        if (fingerprint.equals(Source.EXPIRED_FINGERPRINT)) {
             throw new ConnectorException("its earlier records had expired when the savepoint was taken");
-        } else if (fingerprint.equals(START)) {
-            return 0;
+        } else if (fingerprint.equals(START) && startOffset > 0) {
+            throw new ConnectorException("the job has read no record, but those of %s before offset=%d have expired"
+                    .formatted(partition, startOffset));
         }
+        long offset = fingerprint.equals(START) ? 0 : findRecords(fingerprint, endOffset);
+        requireNoDuplicates(Math.max(startOffset, offset - DUPLICATE_LOOKBACK_OFFSETS), offset, endOffset);
+        return offset;
+    }
+
+    /** Returns the offset after the records of {@code fingerprint}. */
+    private long findRecords(String fingerprint, long endOffset) {
         String[] fields = fingerprint.split(":", 3);
-        var digest = new RecordDigest(Long.parseLong(fields[0]));
-        readRecords(
-                digest,
-                Long.parseLong(fields[1]),
-                Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition)));
-        if (!digest.formatFingerprint().equals(fingerprint)) {
-            throw new ConnectorException(
-                    ("topic '%s' lacks the savepoint's last %s records, which have the timestamp %s."
-                                    + " It is behind the savepoint, or is no mirror with the same partitions, timestamps, keys and values")
-                            .formatted(partition.topic(), fields[1], Instant.ofEpochMilli(digest.timestamp)));
+        long timestamp = Long.parseLong(fields[0]);
+        long recordCount = Long.parseLong(fields[1]);
+        long offset = -1;
+        if (recordCount == 0) {
+            offset = findUniqueRecord(fingerprint, timestamp, endOffset);
+        } else {
+            var digest = new RecordDigest(timestamp);
+            readRecords(digest, recordCount, endOffset);
+            if (digest.formatFingerprint(digest.recordCount).equals(fingerprint)) {
+                offset = digest.nextOffset;
+            }
         }
-        return digest.nextOffset;
+        if (offset < 0) {
+            throw new ConnectorException(
+                    ("topic '%s' lacks the savepoint's last %d records, which have the timestamp %s."
+                                    + " It is behind the savepoint, or is no mirror with the same partitions, timestamps, keys and values")
+                            .formatted(partition.topic(), Math.max(1, recordCount), Instant.ofEpochMilli(timestamp)));
+        }
+        return offset;
+    }
+
+    /** Returns the offset after that record, or -1. */
+    private long findUniqueRecord(String fingerprint, long timestamp, long endOffset) {
+        long offset = -1;
+        seekTimestamp(timestamp, endOffset);
+        for (var record = readRecord(endOffset); record != null; record = readRecord(endOffset)) {
+            if (record.timestamp() == timestamp && formatSingleRecord(record).equals(fingerprint)) {
+                if (offset >= 0) {
+                    throw new ConnectorException(
+                            "%s has the savepoint's last record twice, before offset=%d and offset=%d"
+                                    .formatted(partition, offset, record.offset() + 1));
+                }
+                offset = record.offset() + 1;
+            }
+        }
+        return offset;
+    }
+
+    private void requireNoDuplicates(long firstOffset, long offset, long endOffset) {
+        var detector = new DuplicateDetector(endOffset - firstOffset);
+        seekOffset(firstOffset);
+        for (var record = readRecord(endOffset); record != null; record = readRecord(endOffset)) {
+            if (detector.addRecord(record) && record.offset() >= offset) {
+                throw new ConnectorException(
+                        ("%s has the savepoint's position at offset=%d, but repeats a sequence of records at offset=%d, as a mirror"
+                                        + " without exactly-once delivery does. Unless the original has these duplicates too, the job would apply them twice")
+                                .formatted(partition, offset, record.offset()));
+            }
+        }
+    }
+
+    /** Returns whether each offset of the range still has a marker or a record, committed or not. */
+    private boolean hasAllOffsets(long firstOffset, long endOffset) {
+        long[] nextOffset = {firstOffset};
+        var scanner = new LogScanner(FETCH_BYTES);
+        scanner.addRange(partition, firstOffset, endOffset, batch -> {
+            if (batch.isControlBatch()) {
+                nextOffset[0] += batch.baseOffset() == nextOffset[0] ? 1 : 0;
+            } else {
+                batch.forEach(record -> nextOffset[0] += record.offset() == nextOffset[0] ? 1 : 0);
+            }
+            return nextOffset[0] >= batch.nextOffset();
+        });
+        for (boolean isUnfinished = true; isUnfinished; ) {
+            isUnfinished = runRequests(scanner::advanceRanges);
+        }
+        return nextOffset[0] >= endOffset;
+    }
+
+    private long getStartOffset() {
+        return Objects.requireNonNull(
+                consumer.beginningOffsets(List.of(partition)).get(partition));
+    }
+
+    private long getEndOffset(OffsetQuery.Target target) {
+        return Objects.requireNonNull(
+                runRequests(retries -> OffsetQuery.listOffsets(retries, List.of(partition), target))
+                        .get(partition));
+    }
+
+    private <T> T runRequests(Function<RetryLoop, T> requests) {
+        return clients.runRequests("read " + partition, retries -> {
+            retries.getClient().watchTopic(partition.topic());
+            return requests.apply(retries);
+        });
+    }
+
+    private static String formatSingleRecord(ConsumerRecord<byte[], byte[]> record) {
+        var digest = new RecordDigest(record.timestamp());
+        digest.addRecord(record);
+        return digest.formatFingerprint(0);
     }
 
     /** Any number of markers and aborted records may precede {@code endOffset}. */
@@ -95,20 +205,28 @@ final class OffsetFingerprints implements AutoCloseable {
         return last;
     }
 
-    /** Adds the first {@code maxCount} records below {@code endOffset} that have the timestamp of {@code digest}. */
-    private void readRecords(RecordDigest digest, long maxCount, long endOffset) {
-        OffsetAndTimestamp first = consumer.offsetsForTimes(Map.of(partition, Math.max(0, digest.timestamp)))
-                .get(partition);
-        if (first == null) {
-            return;
-        }
-        seekOffset(first.offset());
+    /**
+     * Adds the first {@code maxCount} records below {@code endOffset} that have the timestamp of {@code digest}. Returns the offset at which
+     * the search began.
+     */
+    private long readRecords(RecordDigest digest, long maxCount, long endOffset) {
+        long firstOffset = seekTimestamp(digest.timestamp, endOffset);
         ConsumerRecord<byte[], byte[]> record;
         while (digest.recordCount < maxCount && (record = readRecord(endOffset)) != null) {
             if (record.timestamp() == digest.timestamp) {
                 digest.addRecord(record);
             }
         }
+        return firstOffset;
+    }
+
+    /** Moves to the first record with at least {@code timestamp}, or else to {@code endOffset}, and returns that offset. */
+    private long seekTimestamp(long timestamp, long endOffset) {
+        OffsetAndTimestamp first = consumer.offsetsForTimes(Map.of(partition, Math.max(0, timestamp)))
+                .get(partition);
+        long offset = first == null ? endOffset : first.offset();
+        seekOffset(offset);
+        return offset;
     }
 
     private void seekOffset(long offset) {
@@ -169,11 +287,8 @@ final class OffsetFingerprints implements AutoCloseable {
             }
         }
 
-        /** Retention may remove the records between two reads, and a count of 0 would match any partition. */
-        String formatFingerprint() {
-            return recordCount == 0
-                    ? EXPIRED
-                    : timestamp + ":" + recordCount + ":" + HexFormat.of().formatHex(digest.digest());
+        String formatFingerprint(long count) {
+            return timestamp + ":" + count + ":" + HexFormat.of().formatHex(digest.digest());
         }
     }
 }

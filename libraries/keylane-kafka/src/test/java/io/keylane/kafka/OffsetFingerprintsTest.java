@@ -9,10 +9,13 @@ import io.keylane.api.serialization.Serializers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The mirror has the committed records of the test's topic, without its markers and aborted records. */
 class OffsetFingerprintsTest extends BrokerFixture {
@@ -61,6 +64,86 @@ class OffsetFingerprintsTest extends BrokerFixture {
         broker.deleteRecords(new TopicPartition(topic, 0), endOffset);
         assertThatThrownBy(() -> source.findOffset(0, computeFingerprint(endOffset)))
                 .hasMessageContaining("had expired");
+    }
+
+    @Test
+    void refusesOffsetWhoseLastRecordsWereCompacted() throws Exception {
+        String name = topic + "compacted";
+        broker.createTopic(
+                name, Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "600000"));
+        source = KafkaSource.builder(cluster, name).build();
+        List<String> keys = List.of("a", "first", "b", "a", "b");
+        broker.produceRecords(keys.stream()
+                .map(key -> new ProducerRecord<>(name, 0, nowMillis - 1_200_000, key, "value"))
+                .toList());
+        Source<String> mirror = createMirror(keys.stream()
+                .map(key -> new ProducerRecord<>(topic, 0, nowMillis - 1_200_000, key, "value"))
+                .toList());
+        String fingerprint = computeFingerprint(2);
+        // A timestamp beyond segment.ms closes the segment.
+        broker.produceRecords(List.of(new ProducerRecord<>(name, 0, nowMillis, "last", "value")));
+        while (computeFingerprint(2).equals(fingerprint)) {
+            Thread.sleep(100);
+        }
+
+        assertThat(mirror.findOffset(0, computeFingerprint(2))).isEqualTo(2);
+        for (long offset : List.of(1L, 3L)) {
+            assertThatThrownBy(() -> computeFingerprint(offset)).hasMessageContaining("as compaction does");
+        }
+        assertThatThrownBy(() -> mirror.findOffset(0, computeFingerprint(5))).hasMessageContaining("last record twice");
+    }
+
+    @Test
+    void findsOffsetAfterRetentionHasRemovedRecordsWithItsTimestamp() throws Exception {
+        List<ProducerRecord<String, String>> records = Stream.of("a", "b", "c", "d")
+                .map(key -> new ProducerRecord<>(topic, 0, nowMillis, key, "value"))
+                .toList();
+        broker.produceRecords(records);
+        broker.deleteRecords(new TopicPartition(topic, 0), 1);
+
+        assertThat(createMirror(records).findOffset(0, computeFingerprint(3))).isEqualTo(3);
+    }
+
+    @Test
+    void refusesStartOfMirrorWithExpiredRecords() throws Exception {
+        Source<String> mirror = createMirror(createSequence(0, 5));
+        broker.deleteRecords(new TopicPartition(topic + "mirror", 0), 1);
+
+        assertThatThrownBy(() -> mirror.findOffset(0, computeFingerprint(0))).hasMessageContaining("have expired");
+    }
+
+    /** The savepoint is at offset 60. The mirror writes up to {@code restartOffset}, and then from one offset to another again. */
+    @ParameterizedTest
+    @CsvSource({"70, 50, 80, true", "70, 65, 80, true", "70, 10, 20, true", "60, 58, 80, true", "50, 40, 80, false"})
+    void refusesOnlyDuplicatesThatJobWouldRead(int restartOffset, int firstOffset, int endOffset, boolean isRefused)
+            throws Exception {
+        broker.produceRecords(createSequence(0, 60));
+        String fingerprint = computeFingerprint(60);
+        Source<String> mirror = createMirror(Stream.concat(
+                        createSequence(0, restartOffset).stream(), createSequence(firstOffset, endOffset).stream())
+                .toList());
+
+        if (isRefused) {
+            assertThatThrownBy(() -> mirror.findOffset(0, fingerprint))
+                    .hasMessageContainingAll("position at offset=60", "repeats a sequence");
+        } else {
+            assertThat(mirror.findOffset(0, fingerprint)).isEqualTo(70);
+        }
+    }
+
+    private List<ProducerRecord<String, String>> createSequence(int firstIndex, int endIndex) {
+        return IntStream.range(firstIndex, endIndex)
+                .mapToObj(index -> new ProducerRecord<>(topic, 0, nowMillis + index, "key", "value"))
+                .toList();
+    }
+
+    private Source<String> createMirror(List<ProducerRecord<String, String>> records) throws Exception {
+        String name = topic + "mirror";
+        broker.createTopic(name, Map.of());
+        broker.produceRecords(records.stream()
+                .map(record -> new ProducerRecord<>(name, 0, record.timestamp(), record.key(), record.value()))
+                .toList());
+        return KafkaSource.builder(cluster, name).build().decodeValues(Serializers.STRING);
     }
 
     private String computeFingerprint(long offset) {

@@ -65,11 +65,11 @@ class SourceWrapperTest {
         assertForwardsAllExcept(createHybridSource(), 2, "discoverPartitions");
     }
 
-    /** A history does not grow, and its ended partitions need no translation. The consumer group shows the live offsets. */
+    /** A history does not grow. The consumer group shows the live offsets. */
     @Test
     void forwardsToHistory() {
         Source<?> hybrid = HybridSource.create(wrapped, HybridSource.createFinishedHistory(2), START_OFFSETS);
-        assertForwardsAllExcept(hybrid, 0, "listPartitions", "commitOffsets", "computeFingerprint", "findOffset");
+        assertForwardsAllExcept(hybrid, 0, "listPartitions", "commitOffsets");
     }
 
     /** A replay has its own start offsets and no order. The job's other source of the same instance reports outages and offsets. */
@@ -82,9 +82,7 @@ class SourceWrapperTest {
                 "discoverBoundaries",
                 "discoverKeyMovement",
                 "describeOutage",
-                "commitOffsets",
-                "computeFingerprint",
-                "findOffset");
+                "commitOffsets");
     }
 
     @Test

@@ -31,4 +31,28 @@ public final class SourceRemovals {
                                 + " the removal with worker.confirmed-removals=%s")
                         .formatted(names, String.join(",", names));
     }
+
+    /**
+     * Returns one of {@code missingPositions}, whose sources a version lacks, that the new source of {@code added} would read again; or null.
+     * A backfill shares the input of its live source.
+     */
+    public static @Nullable SourcePosition findRenamedPosition(
+            List<SourcePosition> missingPositions,
+            StateCatalog storedCatalog,
+            SourcePosition added,
+            List<StateSchema> declaredSchemas) {
+        return missingPositions.stream()
+                .filter(position -> position.identity().equals(added.identity())
+                        && !StateSchema.isBackfillSource(declaredSchemas, added.source())
+                        && !StateSchema.isBackfillSource(storedCatalog.schemas(), position.source())
+                        && !declaredSchemas.contains(StateSchema.confirmRemoval(position.source())))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public static String describeRename(SourcePosition stored, SourcePosition added) {
+        return ("source='%1$s' seems to be renamed to '%2$s', which would lose its offsets. Keep the name, or"
+                        + " confirm the removal with worker.confirmed-removals=%1$s")
+                .formatted(stored.source(), added.source());
+    }
 }

@@ -185,12 +185,16 @@ public final class HybridSource<T> implements Source<T> {
 
     @Override
     public Optional<String> computeFingerprint(PartitionOffset offset) {
-        return selectLiveOffsets(List.of(offset)).stream().findFirst().flatMap(live::computeFingerprint);
+        List<PartitionOffset> liveOffsets = selectLiveOffsets(List.of(offset));
+        return liveOffsets.isEmpty() ? history.computeFingerprint(offset) : live.computeFingerprint(liveOffsets.get(0));
     }
 
     @Override
     public long findOffset(int partition, String fingerprint) {
-        return live.findOffset(partition - getHistoryPartitions().size(), fingerprint);
+        int historyCount = getHistoryPartitions().size();
+        return partition < historyCount
+                ? history.findOffset(partition, fingerprint)
+                : live.findOffset(partition - historyCount, fingerprint);
     }
 
     private List<PartitionOffset> getHistoryPartitions() {

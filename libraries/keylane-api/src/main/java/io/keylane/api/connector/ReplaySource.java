@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Reads the records of a live source again, from stated offsets up to those at which a rolling state was added. Jobs use {@code
@@ -81,6 +82,16 @@ public final class ReplaySource<T> implements Source<T> {
                 .map(start -> start.limitEndOffset(offsetsByPartition.getOrDefault(start.partition(), 0L)))
                 .toList();
         return new BoundedReader<>(live.openReader(starts, wakeUp), starts, wakeUp);
+    }
+
+    @Override
+    public Optional<String> computeFingerprint(PartitionOffset offset) {
+        return live.computeFingerprint(offset);
+    }
+
+    @Override
+    public long findOffset(int partition, String fingerprint) {
+        return live.findOffset(partition, fingerprint);
     }
 
     /** Returns how many of the live source's partitions precede those that are replayed. It follows {@link #setEndOffsets}. */

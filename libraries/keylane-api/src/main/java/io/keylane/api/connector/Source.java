@@ -8,6 +8,9 @@ import java.util.Optional;
  * any other exception restarts it from the last checkpoint.
  */
 public interface Source<T> {
+    /** The result of {@link #computeFingerprint} if the input no longer has the records that would identify the offset. */
+    String EXPIRED_FINGERPRINT = "expired";
+
     /**
      * Returns each partition at the offset where a new job starts to read it. May block. It is called when a worker starts.
      * An offset that cannot be found now may be {@link PartitionOffset#UNKNOWN_OFFSET}: an existing job then starts, and a new one
@@ -70,7 +73,8 @@ public interface Source<T> {
 
     /**
      * Returns a text that identifies {@code offset} in a copy of the input that has other offsets, or nothing if the source has no such
-     * copies. It is stored unencrypted in a portable savepoint. May block; several threads call it at once.
+     * copies. It is stored unencrypted in a portable savepoint. A copy returns the same text for the same position. May block; several
+     * threads call it at once.
      */
     default Optional<String> computeFingerprint(PartitionOffset offset) {
         return Optional.empty();
@@ -79,7 +83,7 @@ public interface Source<T> {
     /**
      * Returns the offset for a result of {@link #computeFingerprint} on the original of this input. May block; several threads call it at once.
      *
-     * @throws ConnectorException if {@code partition} does not have exactly that position
+     * @throws ConnectorException if {@code partition} does not have exactly that position, or would repeat records after it
      */
     default long findOffset(int partition, String fingerprint) {
         throw new ConnectorException("the source does not implement findOffset");

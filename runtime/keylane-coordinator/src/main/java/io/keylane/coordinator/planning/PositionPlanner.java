@@ -179,29 +179,23 @@ public final class PositionPlanner {
         return new Failure(true, message + remedy, position.source(), position.partition(), position.offset());
     }
 
-    /** Refuses a new source that would read the input of a missing one again, unless either belongs to a backfill. */
     private @Nullable Failure findRenamedSource(WorkerRegistration worker, SourcePosition added) {
-        if (StateSchema.isBackfillSource(worker.schemas(), added.source())) {
-            return null;
-        }
-        for (var source : stored.entrySet()) {
-            String name = source.getKey();
-            if (found.containsKey(name)
-                    || StateSchema.isBackfillSource(job.storedCatalog().schemas(), name)
-                    || worker.schemas().contains(StateSchema.confirmRemoval(name))) {
-                continue;
-            }
-            for (SourcePosition position : source.getValue().values()) {
-                if (position.identity().equals(added.identity())) {
-                    String message =
-                            ("source='%1$s' seems to be renamed to '%2$s', which would lose its offsets. Keep the name, or"
-                                            + " confirm the removal with worker.confirmed-removals=%1$s")
-                                    .formatted(name, added.source());
-                    return new Failure(true, message, added.source(), added.partition(), position.offset());
-                }
-            }
-        }
-        return null;
+        SourcePosition position = SourceRemovals.findRenamedPosition(
+                stored.entrySet().stream()
+                        .filter(source -> !found.containsKey(source.getKey()))
+                        .flatMap(source -> source.getValue().values().stream())
+                        .toList(),
+                job.storedCatalog(),
+                added,
+                worker.schemas());
+        return position == null
+                ? null
+                : new Failure(
+                        true,
+                        SourceRemovals.describeRename(position, added),
+                        added.source(),
+                        added.partition(),
+                        position.offset());
     }
 
     /** Returns a transient failure if no worker knows where a new source starts, otherwise null. */

@@ -1,13 +1,17 @@
 package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
+import io.keylane.node.StartupException;
+import io.keylane.transfer.savepoint.PortableOffsets;
 import io.keylane.transfer.savepoint.SavepointAccess;
 import io.keylane.transfer.savepoint.SavepointAddress;
+import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointWriter;
 import io.keylane.transfer.state.PinnedScan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,8 +71,13 @@ public class CreateSavepointCommand implements Callable<Integer> {
                 PinnedScan.awaitEditableCheckpoint(client);
                 client.stopJob(STOP_TIMEOUT);
             }
-            SavepointCommand.printSavepoint("Saved", writer.writeSavepoint(graph));
+            SavepointManifest manifest = writer.writeSavepoint(graph);
+            SavepointCommand.printSavepoint("Saved", manifest);
             System.out.printf("Copied %d bytes from the storage nodes.%n", writer.getCopiedBytes());
+            List<String> failures = graph == null ? List.of() : PortableOffsets.listRestoreFailures(graph, manifest);
+            if (!failures.isEmpty()) {
+                throw new StartupException(String.join(System.lineSeparator(), failures));
+            }
         });
         return 0;
     }

@@ -21,12 +21,20 @@ final class OffsetTranslationOptions {
     @Nullable
     Path offsetsFile;
 
+    @Option(
+            names = "--merge-partitions",
+            description =
+                    "Accepts that a mirror's added partitions are merged by timestamps, even if the addition was planned.")
+    boolean mergesPartitions;
+
     boolean isPresent() {
         return usesFingerprints || offsetsFile != null;
     }
 
     OffsetTranslation readTranslation() throws IOException {
         return new OffsetTranslation(
-                usesFingerprints, offsetsFile == null ? List.of() : OffsetTranslation.readOffsets(offsetsFile));
+                usesFingerprints,
+                offsetsFile == null ? List.of() : OffsetTranslation.readOffsets(offsetsFile),
+                mergesPartitions);
     }
 }

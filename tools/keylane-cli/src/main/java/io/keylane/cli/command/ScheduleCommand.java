@@ -4,9 +4,11 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.api.JobGraph;
+import io.keylane.kafka.KafkaTopics;
 import io.keylane.node.StartupException;
 import io.keylane.node.config.SettingParsers;
 import io.keylane.storage.object.ObjectStoreException;
+import io.keylane.transfer.savepoint.PortableOffsets;
 import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.SavepointAddress;
 import io.keylane.transfer.savepoint.SavepointManifest;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -74,6 +77,9 @@ final class ScheduleCommand implements Callable<Integer> {
             description = "The directory or s3://BUCKET/PREFIX that contains the savepoints.")
     SavepointAddress parentAddress;
 
+    /** Null without {@code --portable}, and after a failure, whose cause may be an upgrade of the job. */
+    private @Nullable JobGraph graph;
+
     /** A failure of the first round ends the command, because its likely cause is a wrong argument. */
     @Override
     public Integer call() throws IOException {
@@ -81,17 +87,22 @@ final class ScheduleCommand implements Callable<Integer> {
             throw new StartupException("--keep=%d must be at least 1".formatted(keptCount));
         }
         SavepointStorage parent = parentAddress.openStorage(accessOption.createAccess(target.loadConfiguration()));
-        JobGraph graph = portableOption.loadJob(target);
+        graph = portableOption.loadJob(target);
         target.selectJob();
         long startNanos = System.nanoTime();
-        target.runOperation(client -> runRound(client, parent, graph));
+        target.runOperation(client -> runRound(client, parent));
         for (Duration delay = interval; interval != null && delay != null; ) {
             Polling.sleepFor(Duration.ofNanos(Math.max(0, startNanos + delay.toNanos() - System.nanoTime())));
             startNanos = System.nanoTime();
             try {
-                target.runOperation(client -> runRound(client, parent, graph));
+                if (graph == null) {
+                    KafkaTopics.clearCache();
+                    graph = portableOption.loadJob(target);
+                }
+                target.runOperation(client -> runRound(client, parent));
                 delay = interval;
             } catch (IOException | UncheckedIOException | StartupException | ClusterUnavailableException exception) {
+                graph = null;
                 delay = Collections.min(List.of(interval, MAX_RETRY_DELAY));
                 System.err.printf(
                         "The savepoint has failed, and is repeated within %d s: %s%n",
@@ -101,7 +112,7 @@ final class ScheduleCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void runRound(ClusterClient client, SavepointStorage parent, @Nullable JobGraph graph) throws IOException {
+    private void runRound(ClusterClient client, SavepointStorage parent) throws IOException {
         var series = new SavepointSeries(
                 parent, PinnedScan.describeCheckpoint(client).jobInstanceId());
         SavepointSeries.Round round = series.planRound(Instant.now());
@@ -110,10 +121,12 @@ final class ScheduleCommand implements Callable<Integer> {
         System.out.printf(
                 "Saved checkpoint %s as %s, and copied %d bytes.%n",
                 manifest.checkpoint(), round.storage(), writer.getCopiedBytes());
-        List<String> failures = series.deleteExpired(round, keptCount, expired -> {
+        List<String> failures =
+                new ArrayList<>(graph == null ? List.of() : PortableOffsets.listRestoreFailures(graph, manifest));
+        failures.addAll(series.deleteExpired(round, keptCount, expired -> {
             new RegisteredSavepoints(client, manifest.job()).deleteSavepoint(expired);
             System.out.printf("Deleted %s.%n", expired);
-        });
+        }));
         if (interval == null && !failures.isEmpty()) {
             throw new StartupException(String.join(System.lineSeparator(), failures));
         }

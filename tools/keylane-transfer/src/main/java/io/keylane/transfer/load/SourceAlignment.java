@@ -2,6 +2,9 @@ package io.keylane.transfer.load;
 
 import io.keylane.node.StartupException;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.SourceRemovals;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,28 +20,32 @@ final class SourceAlignment {
      * partition or source that they lack is newer than the state. Otherwise it was forgotten, and reading it from its
      * start would apply records twice.
      */
-    static List<SourcePosition> alignPositions(List<SourcePosition> imported, List<SourcePosition> discovered) {
+    static List<SourcePosition> alignPositions(
+            List<SourcePosition> imported,
+            List<SourcePosition> discovered,
+            StateCatalog catalog,
+            List<StateSchema> declaredSchemas) {
         Map<String, SourcePosition> found = new LinkedHashMap<>();
         discovered.forEach(position -> found.put(describePartition(position), position));
         boolean isFromCheckpoint = !imported.isEmpty()
                 && imported.stream().noneMatch(position -> position.identity().isEmpty());
         Set<String> sources =
                 found.values().stream().map(SourcePosition::source).collect(Collectors.toSet());
-        Set<String> importedNames =
-                imported.stream().map(SourceAlignment::describePartition).collect(Collectors.toSet());
-        Set<String> unclaimedIdentities = found.values().stream()
-                .filter(position -> !importedNames.contains(describePartition(position)))
-                .map(SourcePosition::identity)
-                .collect(Collectors.toSet());
+        List<SourcePosition> missing = imported.stream()
+                .filter(position -> isFromCheckpoint && !sources.contains(position.source()))
+                .toList();
+        for (SourcePosition added : discovered) {
+            SourcePosition renamed = SourceRemovals.findRenamedPosition(missing, catalog, added, declaredSchemas);
+            if (renamed != null && SourcePosition.countPartitions(imported, added.source()) == 0) {
+                throw new StartupException("The state's " + SourceRemovals.describeRename(renamed, added));
+            }
+        }
         Map<String, SourcePosition> aligned = new LinkedHashMap<>();
         for (SourcePosition position : imported) {
             String name = describePartition(position);
             SourcePosition current = found.get(name);
-            // A checkpoint keeps the offsets of removed sources. One whose input another source reads was renamed
-            // instead.
-            boolean isRemovedSource = isFromCheckpoint
-                    && !sources.contains(position.source())
-                    && !unclaimedIdentities.contains(position.identity());
+            // A checkpoint keeps the offsets of removed sources.
+            boolean isRemovedSource = isFromCheckpoint && !sources.contains(position.source());
             if (current == null && !isRemovedSource) {
                 throw new StartupException(
                         "The state has an offset for %s, which the job's input lacks; its sources are %s"

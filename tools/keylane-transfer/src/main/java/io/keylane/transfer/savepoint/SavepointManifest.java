@@ -10,6 +10,8 @@ import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,30 @@ public record SavepointManifest(
                 formerPartitionCounts,
                 newPendingErasures,
                 offsetFingerprints);
+    }
+
+    /** Returns this manifest for a copy of its input. {@code getSourceName} maps the name of a source to that of its copy. */
+    SavepointManifest withInput(
+            List<SourcePosition> newOffsets, StateCatalog newCatalog, UnaryOperator<String> getSourceName) {
+        return new SavepointManifest(
+                job,
+                jobInstanceId,
+                checkpoint,
+                creationEpochMillis,
+                streamCount,
+                newOffsets,
+                newCatalog,
+                keyGroupWatermarks,
+                shardFileBytes,
+                eventTime,
+                runs,
+                formerPartitionCounts == null
+                        ? null
+                        : formerPartitionCounts.entrySet().stream()
+                                .collect(Collectors.toMap(
+                                        counts -> getSourceName.apply(counts.getKey()), Map.Entry::getValue)),
+                pendingErasures,
+                null);
     }
 
     void writeManifest(SavepointDirectory storage) throws IOException {

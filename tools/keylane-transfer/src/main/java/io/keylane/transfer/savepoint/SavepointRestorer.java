@@ -38,7 +38,8 @@ public final class SavepointRestorer {
             throws IOException {
         try (Savepoint source = Savepoint.open(storage, workDirectory)) {
             SavepointManifest manifest = source.getManifest();
-            String conflict = manifest.catalog().findUpgradeConflict(StateSchema.describeGraph(graph));
+            SavepointManifest translated = translation.translateManifest(manifest, graph);
+            String conflict = translated.catalog().findUpgradeConflict(StateSchema.describeGraph(graph));
             if (conflict != null) {
                 throw new StartupException("The job cannot read the savepoint: " + conflict);
             }
@@ -53,7 +54,7 @@ public final class SavepointRestorer {
 
             Function<Destination, OutputSuccession> successionFactory = destination -> new OutputSuccession(
                     destination, manifest.jobInstanceId(), manifest.checkpoint(), manifest.streamCount());
-            List<SourcePosition> positions = translation.translatePositions(manifest, graph);
+            List<SourcePosition> positions = translated.sourceOffsets();
             OutputGuard guard = repeatsOutput
                     ? createRecordingGuard(client, graph, successionFactory)
                     : OutputGuard.continueOutput(client, graph, positions, successionFactory);
@@ -66,7 +67,15 @@ public final class SavepointRestorer {
                             guard, client::describeOutput, jobName, graph, manifest.jobInstanceId(), repeatsOutput)
                     .withExistingOutput(graph)
                     .withFinalAction(() -> registerSavepoint(client, jobName, storage, manifest));
-            new StateImporter(client, jobName, graph, source, positions, replacesJob, registeringGuard).importState();
+            new StateImporter(
+                            client,
+                            jobName,
+                            graph,
+                            new TranslatedSavepoint(source, translated),
+                            positions,
+                            replacesJob,
+                            registeringGuard)
+                    .importState();
             return manifest;
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);

@@ -92,8 +92,10 @@ public final class SavepointWriter {
             throws IOException {
         requireSameInstance(pin.jobInstanceId());
         String jobName = waitUntilPublished(pin.checkpoint());
-        List<OffsetFingerprint> fingerprints =
-                portableGraph == null ? null : OffsetFingerprint.computeFingerprints(portableGraph, pin.positions());
+        List<OffsetFingerprint> fingerprints = portableGraph == null
+                ? null
+                : PortableOffsets.computeFingerprints(
+                        portableGraph, pin.positions(), pin.catalog(), pin.formerPartitionCounts());
         // Before the first run, because an interrupted savepoint holds state too.
         new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
         requireNoNewErasure(pin.checkpoint());

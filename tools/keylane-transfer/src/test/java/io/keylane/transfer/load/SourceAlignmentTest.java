@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,29 @@ class SourceAlignmentTest {
     }
 
     private static List<SourcePosition> alignPositions(String words) {
-        return SourceAlignment.alignPositions(parsePositions(words, 7), parsePositions("a0x a1x", 0));
+        return alignPositions(parsePositions(words, 7), parsePositions("a0x a1x", 0));
+    }
+
+    private static List<SourcePosition> alignPositions(List<SourcePosition> imported, List<SourcePosition> discovered) {
+        return SourceAlignment.alignPositions(imported, discovered, StateCatalog.EMPTY, List.of());
+    }
+
+    /** Source {@code b} is a dropped backfill, and partition 1 was added later. */
+    @Test
+    void takesNoAddedPartitionForRenamedSource() {
+        assertThat(alignPositions("a0x b0x")).isEqualTo(parsePositions("a0x b0x", 7));
+    }
+
+    @Test
+    void refusesRenamedSourceUnlessRemovalIsConfirmed() {
+        List<SourcePosition> imported = parsePositions("a0x b0y", 7);
+        List<SourcePosition> discovered = parsePositions("a0x c0y", 0);
+
+        assertThatThrownBy(() -> alignPositions(imported, discovered))
+                .hasMessageContaining("source='b' seems to be renamed to 'c'");
+        assertThat(SourceAlignment.alignPositions(
+                        imported, discovered, StateCatalog.EMPTY, List.of(StateSchema.confirmRemoval("b"))))
+                .isEqualTo(imported);
     }
 
     @Test
@@ -30,8 +54,8 @@ class SourceAlignmentTest {
         List<SourcePosition> discovered = parsePositions("a0x", 0);
         var ended = new SourcePosition("a", 0, "x", 7, Timer.END_OF_INPUT_MILLIS);
 
-        assertThat(SourceAlignment.alignPositions(List.of(ended), discovered)).containsExactly(ended);
-        assertThatThrownBy(() -> SourceAlignment.alignPositions(List.of(ended.withIdentity("")), discovered))
+        assertThat(alignPositions(List.of(ended), discovered)).containsExactly(ended);
+        assertThatThrownBy(() -> alignPositions(List.of(ended.withIdentity("")), discovered))
                 .hasMessageContainingAll("partition=0 of source='a'", "Remove its watermark");
     }
 
@@ -46,7 +70,6 @@ class SourceAlignmentTest {
         "a0, lacks partition=1",
         "a0 a1 a2, partition=2 of source='a'",
         "a0 a1 b0, source='b'",
-        "a0x b1x, source='b'",
         "a0y a1y, belongs to identity='y'",
         "a0 a0 a1, two offsets",
         "b0y, no offset for any"

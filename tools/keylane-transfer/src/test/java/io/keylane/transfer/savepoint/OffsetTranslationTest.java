@@ -1,0 +1,339 @@
+package io.keylane.transfer.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.HybridSource;
+import io.keylane.api.connector.KeyMovement;
+import io.keylane.api.connector.OffsetRange;
+import io.keylane.api.connector.PartitionBoundary;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.ReplaySource;
+import io.keylane.api.connector.ReplaySource.EndOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Timer;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.MissedInput;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each mirror has its records at offsets that are 100 higher. */
+class OffsetTranslationTest {
+    private static final OffsetTranslation BY_FINGERPRINT = new OffsetTranslation(true, List.of(), false);
+    private static final long ENDED = Timer.END_OF_INPUT_MILLIS;
+
+    private StateCatalog catalog = StateCatalog.EMPTY;
+    private Map<String, List<Integer>> formerCounts = Map.of();
+
+    @Test
+    void continuesPatternSourcesOnPrefixedTopics() throws IOException {
+        formerCounts = Map.of("in.eu", List.of(1));
+        SavepointManifest manifest = createManifest(
+                Map.of("in.eu", new Topic("eu", 2), "in.a.eu", new Topic("a.eu", 1)),
+                createPosition("in.eu", 0, "eu", 5),
+                createPosition("in.eu", 1, "eu", 6),
+                createPosition("in.a.eu", 0, "a.eu", 7));
+
+        SavepointManifest translated = BY_FINGERPRINT.translateManifest(
+                manifest,
+                createGraph(Map.of(
+                        "in.primary.eu", createMirror("eu", 2),
+                        "in.primary.a.eu", createMirror("a.eu", 1),
+                        "in.primary.us", createMirror("us", 1))));
+
+        assertThat(translated.sourceOffsets())
+                .containsExactly(
+                        createPosition("in.primary.eu", 0, "mirror of eu", 105),
+                        createPosition("in.primary.eu", 1, "mirror of eu", 106),
+                        createPosition("in.primary.a.eu", 0, "mirror of a.eu", 107));
+        assertThat(translated.formerPartitionCounts()).isEqualTo(Map.of("in.primary.eu", List.of(1)));
+    }
+
+    @Test
+    void refusesPrefixedTopicWithOtherRecordsOrTwoCandidates() throws IOException {
+        SavepointManifest manifest =
+                createManifest(Map.of("in.eu", new Topic("eu", 1)), createPosition("in.eu", 0, "eu", 5));
+
+        assertRefused(BY_FINGERPRINT, manifest, Map.of("in.b.eu", createMirror("other", 1)), "Cannot translate");
+        assertRefused(
+                BY_FINGERPRINT,
+                manifest,
+                Map.of("in.a.eu", createMirror("eu", 1), "in.b.eu", createMirror("eu", 1)),
+                "may be the mirror");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesExplicitOffsetThatContradictsFingerprint(boolean usesFingerprints) throws IOException {
+        SavepointManifest manifest = createPlainManifest();
+        Map<String, Source<?>> mirror = Map.of("in", createMirror("a", 1));
+
+        for (long offset : List.of(104L, 106L)) {
+            assertRefused(nameOffset(usesFingerprints, offset), manifest, mirror, "savepoint's at offset=105");
+        }
+        assertThat(translateOffsets(nameOffset(usesFingerprints, 105), manifest, mirror))
+                .containsExactly(105L);
+    }
+
+    @Test
+    void acceptsExplicitOffsetInChangedRecordsOnlyWithoutFingerprints() throws IOException {
+        SavepointManifest manifest = createPlainManifest();
+        Map<String, Source<?>> mirror = Map.of("in", createMirror("changed", 1));
+
+        assertRefused(nameOffset(true, 105), manifest, mirror, "does not match the savepoint's fingerprint");
+        assertThat(translateOffsets(nameOffset(false, 105), manifest, mirror)).containsExactly(105L);
+    }
+
+    @Test
+    void refusesAddedPartitionsWithoutBoundaryUnlessMergeIsAccepted() throws IOException {
+        SavepointManifest manifest = createPlainManifest();
+        Topic mirror = createMirror("a", 4);
+        Map<String, Source<?>> sources = Map.of("in", mirror);
+
+        assertRefused(BY_FINGERPRINT, manifest, sources, "addition to partitionCount=1");
+        assertThat(translateOffsets(new OffsetTranslation(true, List.of(), true), manifest, sources))
+                .containsExactly(105L);
+        mirror.boundaries = List.of(new PartitionBoundary(List.of(108L), 2));
+        assertRefused(BY_FINGERPRINT, manifest, sources, "addition to partitionCount=2");
+        mirror.boundaries = List.of(new PartitionBoundary(List.of(108L), 4));
+        assertThat(translateOffsets(BY_FINGERPRINT, manifest, sources)).containsExactly(105L);
+    }
+
+    @Test
+    void reportsAndRefusesPendingBoundary() throws IOException {
+        var original = new Topic("a", 2);
+        original.boundaries = List.of(new PartitionBoundary(List.of(8L), 2));
+        formerCounts = Map.of("in", List.of(1));
+        SavepointManifest manifest = createManifest(
+                Map.of("in", original), createPosition("in", 0, "a", 5), createPosition("in", 1, "a", 0));
+
+        assertThat(listFailures(original, manifest)).singleElement().asString().contains("--merge-partitions");
+        assertRefused(BY_FINGERPRINT, manifest, Map.of("in", createMirror("a", 2)), "no boundary");
+    }
+
+    @Test
+    void reportsExpiredRecordsAndLaterPartitions() throws IOException {
+        assertThat(listFailures(new Topic("a", 1), createPlainManifest())).isEmpty();
+        assertThat(listFailures(new Topic("a", 2), createPlainManifest())).hasSize(1);
+
+        var original = new Topic("a", 1);
+        original.expiredOffset = 5;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 5));
+
+        assertThat(listFailures(original, manifest)).singleElement().asString().contains("partitions=[0]");
+        assertThat(translateOffsets(nameOffset(true, 105), manifest, Map.of("in", createMirror("a", 1))))
+                .containsExactly(105L);
+    }
+
+    @Test
+    void computesNoFingerprintsWithOutdatedVersion() throws IOException {
+        Map<String, Source<?>> sources = Map.of("in", new Topic("a", 1));
+        SourcePosition kept = createPosition("in", 0, "a", 5);
+        SourcePosition other = createPosition("other", 0, "b", 5);
+
+        assertThatThrownBy(() -> createManifest(sources, kept, other)).hasMessageContaining("lacks source='other'");
+        assertThat(createManifest(sources, kept, other.withRemoval(true)).offsetFingerprints())
+                .hasSize(1);
+    }
+
+    @Test
+    void keepsFinishedHistory() throws IOException {
+        var history = new SourcePosition("in", 0, "file", 9, ENDED);
+        SavepointManifest manifest = createManifest(
+                Map.of("in", createHybrid(new Topic("a", 1))),
+                history,
+                createPosition("in", 1, "a after 1 partitions of history", 5));
+
+        assertThat(BY_FINGERPRINT
+                        .translateManifest(manifest, createGraph(Map.of("in", createHybrid(createMirror("a", 1)))))
+                        .sourceOffsets())
+                .containsExactly(history, createPosition("in", 1, "mirror of a after 1 partitions of history", 105));
+    }
+
+    @Test
+    void translatesRunningBackfillWithItsEnd() throws IOException {
+        String suffix = " after 1 partitions of history";
+        var historyEnd = new EndOffset("file", 9, true);
+        var finishedEnd = new EndOffset("a" + suffix, 3, false);
+        var backfill = new MissedInput.Backfill(
+                List.of("replay"),
+                "in",
+                List.of(historyEnd, new EndOffset("a" + suffix, 4, false), finishedEnd),
+                false);
+        catalog = new StateCatalog(List.of(new StateSchema("op", "state", StateSchema.Kind.VALUE, "", "", "")
+                .withMissedInput(new MissedInput(Long.MIN_VALUE, backfill))));
+        SavepointManifest manifest = createManifest(
+                createBackfillSources(new Topic("a", 2)),
+                new SourcePosition("in", 0, "file", 9, ENDED),
+                createPosition("in", 1, "a" + suffix, 5),
+                createPosition("in", 2, "a" + suffix, 6),
+                createPosition("replay", 0, "a", 2),
+                new SourcePosition("replay", 1, "a", 3, ENDED));
+
+        SavepointManifest translated =
+                BY_FINGERPRINT.translateManifest(manifest, createGraph(createBackfillSources(createMirror("a", 2))));
+
+        assertThat(translated.sourceOffsets())
+                .endsWith(
+                        createPosition("replay", 0, "mirror of a", 102),
+                        new SourcePosition("replay", 1, "mirror of a", 3, ENDED));
+        assertThat(translated.catalog().listBackfills().get(0).endOffsets())
+                .containsExactly(historyEnd, new EndOffset("mirror of a" + suffix, 104, false), finishedEnd);
+    }
+
+    @Test
+    void requiresEndOffsetsOfMirror() throws IOException {
+        var original = new Topic("a", 1);
+        original.endOffset = 8;
+        SavepointManifest manifest = createManifest(Map.of("in", original), createPosition("in", 0, "a", 5));
+        Topic mirror = createMirror("a", 1);
+
+        mirror.endOffset = 8;
+        assertRefused(BY_FINGERPRINT, manifest, Map.of("in", mirror), "savepoint's at offset=108");
+        mirror.endOffset = 108;
+        assertThat(translateOffsets(BY_FINGERPRINT, manifest, Map.of("in", mirror)))
+                .containsExactly(105L);
+    }
+
+    private static Map<String, Source<?>> createBackfillSources(Topic topic) {
+        Source<String> live = createHybrid(topic);
+        var options = new ReplaySource.Options(null, "in", List.of("replay"), List.of(0L, 0L), 1);
+        return Map.of("in", live, "replay", new ReplaySource<>(live, options));
+    }
+
+    private static Source<String> createHybrid(Topic live) {
+        return HybridSource.create(HybridSource.createFinishedHistory(1), live, List.of(0L));
+    }
+
+    private static List<String> listFailures(Topic original, SavepointManifest manifest) {
+        return PortableOffsets.listRestoreFailures(createGraph(Map.of("in", original)), manifest);
+    }
+
+    private static OffsetTranslation nameOffset(boolean usesFingerprints, long offset) {
+        return new OffsetTranslation(usesFingerprints, List.of(createPosition("in", 0, "", offset)), false);
+    }
+
+    private static void assertRefused(
+            OffsetTranslation translation, SavepointManifest manifest, Map<String, Source<?>> sources, String cause) {
+        assertThatThrownBy(() -> translateOffsets(translation, manifest, sources))
+                .hasMessageContaining(cause);
+    }
+
+    private static List<Long> translateOffsets(
+            OffsetTranslation translation, SavepointManifest manifest, Map<String, Source<?>> sources)
+            throws IOException {
+        return translation.translateManifest(manifest, createGraph(sources)).sourceOffsets().stream()
+                .map(SourcePosition::offset)
+                .toList();
+    }
+
+    private SavepointManifest createPlainManifest() throws IOException {
+        return createManifest(Map.of("in", new Topic("a", 1)), createPosition("in", 0, "a", 5));
+    }
+
+    private SavepointManifest createManifest(Map<String, Source<?>> sources, SourcePosition... positions)
+            throws IOException {
+        return new SavepointManifest(
+                "job",
+                "instance",
+                CheckpointId.INITIAL,
+                0,
+                1,
+                List.of(positions),
+                catalog,
+                new long[1],
+                new long[1],
+                null,
+                null,
+                formerCounts,
+                null,
+                PortableOffsets.computeFingerprints(createGraph(sources), List.of(positions), catalog, formerCounts));
+    }
+
+    private static JobGraph createGraph(Map<String, Source<?>> sources) {
+        var graph = new JobGraph();
+        new TreeMap<>(sources).forEach(graph::readFrom);
+        return graph;
+    }
+
+    private static SourcePosition createPosition(String source, int partition, String identity, long offset) {
+        return new SourcePosition(source, partition, identity, offset, 77);
+    }
+
+    private static Topic createMirror(String content, int partitionCount) {
+        var mirror = new Topic(content, partitionCount);
+        mirror.offsetShift = 100;
+        return mirror;
+    }
+
+    private static final class Topic implements Source<String> {
+        final String content;
+        final int partitionCount;
+        long offsetShift;
+        long expiredOffset = -1;
+        long endOffset = OffsetRange.NO_END;
+        List<PartitionBoundary> boundaries = List.of();
+
+        Topic(String content, int partitionCount) {
+            this.content = content;
+            this.partitionCount = partitionCount;
+        }
+
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            String identity = offsetShift == 0 ? content : "mirror of " + content;
+            return IntStream.range(0, partitionCount)
+                    .mapToObj(
+                            partition -> new PartitionOffset(partition, identity, 0, 0, new OffsetRange(0, endOffset)))
+                    .toList();
+        }
+
+        @Override
+        public List<PartitionBoundary> discoverBoundaries(String identity, int count) {
+            return boundaries;
+        }
+
+        @Override
+        public KeyMovement discoverKeyMovement() {
+            return KeyMovement.ON_ADDITION;
+        }
+
+        @Override
+        public Optional<String> computeFingerprint(PartitionOffset offset) {
+            return Optional.of(
+                    offset.offset() <= expiredOffset
+                            ? EXPIRED_FINGERPRINT
+                            : getPrefix(offset.partition()) + (offset.offset() - offsetShift));
+        }
+
+        @Override
+        public long findOffset(int partition, String fingerprint) {
+            if (!fingerprint.startsWith(getPrefix(partition))) {
+                throw new ConnectorException("it has other records");
+            }
+            return Long.parseLong(fingerprint.substring(getPrefix(partition).length())) + offsetShift;
+        }
+
+        @Override
+        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            throw new UnsupportedOperationException();
+        }
+
+        private String getPrefix(int partition) {
+            return content + "/" + partition + "/";
+        }
+    }
+}
