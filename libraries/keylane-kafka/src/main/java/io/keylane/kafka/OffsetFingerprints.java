@@ -75,8 +75,8 @@ final class OffsetFingerprints implements AutoCloseable {
             return START;
         }
         var digest = new RecordDigest(last.timestamp());
-        long firstOffset = readRecords(digest, Long.MAX_VALUE, offset);
-        return digest.recordCount > 0 && hasAllOffsets(Math.max(0, firstOffset - 1), offset)
+        long precedingOffset = Math.max(0, readRecords(digest, Long.MAX_VALUE, offset) - 1);
+        return digest.recordCount > 0 && precedingOffset >= getStartOffset() && hasAllOffsets(precedingOffset, offset)
                 ? digest.formatFingerprint(digest.recordCount)
                 : formatSingleRecord(last);
     }
