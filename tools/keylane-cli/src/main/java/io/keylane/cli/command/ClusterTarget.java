@@ -83,7 +83,7 @@ final class ClusterTarget {
 
     private Configuration loadWorkerConfiguration() {
         LocalCluster cluster = findLocalCluster();
-        return cluster != null ? cluster.loadConfiguration(cluster.findWorker(jobName)) : loadConfiguration();
+        return cluster != null ? cluster.loadJobConfiguration(jobName) : loadConfiguration();
     }
 
     /** Selects the configuration's job, or else the only one, so that later requests do not depend on which other jobs the cluster has. */

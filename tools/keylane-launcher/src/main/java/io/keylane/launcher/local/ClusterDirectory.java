@@ -1,5 +1,8 @@
 package io.keylane.launcher.local;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JacksonException;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.launcher.process.NodeConfiguration;
@@ -29,6 +32,8 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ClusterDirectory {
     private static final String TEMPORARY_MARKER = "temporary-node";
     private static final String RETAINED_MARKER = "retained-node";
+    private static final String JOBS_DIRECTORY = "jobs";
+
     /** An operation on the files. */
     public interface FileOperation<T> {
         T runOperation() throws IOException;
@@ -188,6 +193,23 @@ public final class ClusterDirectory {
     void writeSettings(String nodeName, Map<String, String> settings) throws IOException {
         PrivateFiles.createDirectory(root.resolve("config"));
         ConfigurationFile.write(getConfigurationFile(nodeName), settings);
+    }
+
+    /** Keeps the settings of a worker that leaves the manifest, for commands on the state of its job. */
+    void saveJobSettings(String jobName, LocalNode worker) throws IOException {
+        PrivateFiles.createDirectory(root.resolve("config").resolve(JOBS_DIRECTORY));
+        writeSettings(getJobSettingsName(jobName), readSettings(worker.name()));
+    }
+
+    /** Returns a modifiable copy of what {@link #saveJobSettings} has kept, or null. */
+    @Nullable
+    Map<String, String> findJobSettings(String jobName) throws IOException {
+        String name = getJobSettingsName(jobName);
+        return Files.exists(getConfigurationFile(name)) ? readSettings(name) : null;
+    }
+
+    private static String getJobSettingsName(String jobName) {
+        return JOBS_DIRECTORY + "/" + URLEncoder.encode(jobName, StandardCharsets.UTF_8);
     }
 
     void updateSetting(String nodeName, String settingName, String value) throws IOException {

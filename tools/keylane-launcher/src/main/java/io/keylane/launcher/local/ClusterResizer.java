@@ -146,6 +146,7 @@ public final class ClusterResizer {
             if (cluster.readManifest().findNodes(Role.WORKER).size() == 1) {
                 throw new StartupException("%s is the last worker; use \"cluster stop\"".formatted(nodeName));
             }
+            cluster.saveJobSettings(cluster.readManifest().findNode(nodeName));
             return endAndDeleteNode(nodeName);
         });
     }

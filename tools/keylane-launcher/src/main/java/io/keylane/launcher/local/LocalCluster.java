@@ -1,5 +1,6 @@
 package io.keylane.launcher.local;
 
+import java.io.UncheckedIOException;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
@@ -65,6 +66,25 @@ public final class LocalCluster {
 
     public Configuration loadConfiguration(LocalNode node) {
         return directory.describeNode(node).loadConfiguration();
+    }
+
+    /** Returns the settings of a job's workers, or those of its last one if it has none. {@code jobName} is as for {@link #findWorker}. */
+    public Configuration loadJobConfiguration(@Nullable String jobName) {
+        try {
+            Map<String, String> settings =
+                    jobName != null && listWorkers(jobName).isEmpty() ? directory.findJobSettings(jobName) : null;
+            if (settings == null) {
+                return loadConfiguration(findWorker(jobName));
+            }
+            // The ports and the directory may have changed since.
+            Map<String, String> current =
+                    directory.readSettings(readManifest().nodes().get(0).name());
+            current.keySet().retainAll(List.of("cluster.coordinators", "cluster.security-directory"));
+            settings.putAll(current);
+            return Settings.validateSettings(settings);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     /** Returns the first worker of a job, whose workers all have the same version. {@code jobName} may be null if all workers run the same one. */
@@ -344,11 +364,25 @@ public final class LocalCluster {
         if (!ClusterAuthority.isInitialized(directory.getSecurityDirectory())) {
             ClusterAuthority.createCluster(directory.getSecurityDirectory());
         }
+        if (previous != null) {
+            for (LocalNode worker : previous.findNodes(Role.WORKER)) {
+                saveJobSettings(worker);
+            }
+        }
         for (LocalNode node : manifest.nodes()) {
             directory.writeSettings(node.name(), plan.createSettings(node));
         }
         directory.writeManifest(manifest);
         return manifest;
+    }
+
+    /** Precedes the removal of {@code worker} from the manifest. Invalid settings, as after an edit, must not prevent that. */
+    void saveJobSettings(LocalNode worker) throws IOException {
+        try {
+            directory.saveJobSettings(getJobName(worker), worker);
+        } catch (StartupException invalidSettings) {
+            System.err.printf("The settings of %s are not kept: %s%n", worker.name(), invalidSettings.getMessage());
+        }
     }
 
     /** Returns whether a command on the stored state had started the node, which now outlives that command. */

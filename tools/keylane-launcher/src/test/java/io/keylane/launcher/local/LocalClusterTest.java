@@ -1,5 +1,6 @@
 package io.keylane.launcher.local;
 
+import io.keylane.worker.WorkerConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +62,24 @@ class LocalClusterTest {
     @AfterEach
     void killProcesses() {
         processes.forEach(Process::destroyForcibly);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsArgumentsOfJobWithoutWorkers(boolean isRestarted) throws IOException {
+        directory.updateSetting("worker-1", "worker.job-name", "eu");
+        directory.updateSetting("worker-1", "worker.job-arguments", "[\"eu-topic\"]");
+
+        if (isRestarted) {
+            cluster.prepareCluster(SPEC);
+        } else {
+            resizer.removeNode("worker-1");
+        }
+
+        assertThat(cluster.listWorkers("eu")).isEmpty();
+        assertThat(cluster.loadJobConfiguration("eu").get(WorkerConfiguration.JOB_ARGUMENTS))
+                .containsExactly("eu-topic");
+        assertThatThrownBy(() -> cluster.loadJobConfiguration("us")).hasMessageContaining("--job='us'");
     }
 
     @Test
