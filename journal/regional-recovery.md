@@ -25,5 +25,4 @@ Its mirror is test code. MirrorMaker itself, large inputs and kills during the t
 ## Limits
 
 - Results that the original job published after the savepoint appear again. No transaction spans both clusters, and a replay may interleave partitions otherwise, so mirrored results cannot be skipped by count.
-- The fingerprint covers only the last timestamp. It does not reveal a mirror's duplicates elsewhere, or records that compaction removed from the original alone.
-- Boundaries of planned additions belong to the original topic id, so a job that has not passed one merges the mirror.
+- The fingerprint covers only the last timestamp. `bugs/savepoints-2-*`, `bugs/listed-5-*` and `bugs/listed-6-*` have the later checks for compaction, duplicates and planned additions.
