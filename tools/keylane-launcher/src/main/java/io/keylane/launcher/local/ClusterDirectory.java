@@ -1,8 +1,5 @@
 package io.keylane.launcher.local;
 
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JacksonException;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.launcher.process.NodeConfiguration;
@@ -15,7 +12,9 @@ import io.keylane.node.config.ConfigurationFile;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a local cluster. Only a node's own data is in its data directory, so that wiping or rewinding that

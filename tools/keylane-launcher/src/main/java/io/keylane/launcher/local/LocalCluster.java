@@ -1,6 +1,5 @@
 package io.keylane.launcher.local;
 
-import java.io.UncheckedIOException;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
@@ -15,6 +14,7 @@ import io.keylane.node.config.Configuration;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

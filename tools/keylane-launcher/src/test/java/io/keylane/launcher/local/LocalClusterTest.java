@@ -1,6 +1,5 @@
 package io.keylane.launcher.local;
 
-import io.keylane.worker.WorkerConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.LoopbackPorts;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.admin.AdminJson;
+import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
