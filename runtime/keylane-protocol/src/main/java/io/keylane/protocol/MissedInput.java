@@ -9,6 +9,7 @@ import io.keylane.api.rolling.RollingState;
 import io.keylane.api.state.State;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +105,21 @@ public record MissedInput(
 
     public MissedInput withBackfill(Backfill newBackfill) {
         return new MissedInput(maxEventTime, newBackfill, laterTimes, sources, windowMillis);
+    }
+
+    /** Returns this input for a job whose sources have the names that {@code getSourceName} returns for the stored ones. */
+    public MissedInput renameSources(UnaryOperator<String> getSourceName) {
+        MissedInput renamed = sources == null
+                ? this
+                : withSources(sources.stream().map(getSourceName).sorted().toList());
+        return backfill == null
+                ? renamed
+                : renamed.withBackfill(new Backfill(
+                        backfill.sources,
+                        getSourceName.apply(backfill.liveSource),
+                        backfill.endOffsets,
+                        backfill.isFinished,
+                        backfill.startOffsets));
     }
 
     MissedInput withSources(List<String> newSources) {

@@ -60,9 +60,7 @@ final class BackfillEnds {
                                 offset,
                                 ends.get(index).hasEnded()));
             });
-            return schema.withMissedInput(new MissedInput(
-                    missed.maxEventTime(),
-                    new MissedInput.Backfill(backfill.sources(), backfill.liveSource(), ends, backfill.isFinished())));
+            return schema.withMissedInput(missed.withBackfill(backfill.withProgress(ends, backfill.isFinished())));
         });
     }
 

@@ -5,13 +5,14 @@ import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.MissedInput;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,18 +92,27 @@ public record SavepointManifest(
                 creationEpochMillis,
                 streamCount,
                 newOffsets,
-                newCatalog,
+                newCatalog.mapSchemas(schema -> {
+                    MissedInput missed = schema.missedInput();
+                    return missed == null ? schema : schema.withMissedInput(missed.renameSources(getSourceName));
+                }),
                 keyGroupWatermarks,
                 shardFileBytes,
-                eventTime,
+                eventTime == null ? null : eventTime.withReadTimes(renameKeys(eventTime.readTimes(), getSourceName)),
                 runs,
-                formerPartitionCounts == null
-                        ? null
-                        : formerPartitionCounts.entrySet().stream()
-                                .collect(Collectors.toMap(
-                                        counts -> getSourceName.apply(counts.getKey()), Map.Entry::getValue)),
+                renameKeys(formerPartitionCounts, getSourceName),
                 pendingErasures,
                 null);
+    }
+
+    private static <V> @Nullable Map<String, V> renameKeys(
+            @Nullable Map<String, V> values, UnaryOperator<String> getName) {
+        if (values == null) {
+            return null;
+        }
+        Map<String, V> renamed = new TreeMap<>();
+        values.forEach((name, value) -> renamed.put(getName.apply(name), value));
+        return renamed;
     }
 
     void writeManifest(SavepointDirectory storage) throws IOException {

@@ -41,6 +41,7 @@ class OffsetTranslationTest {
     @Test
     void continuesPatternSourcesOnPrefixedTopics() throws IOException {
         formerCounts = Map.of("in.eu", List.of(1));
+        setMissedInput(new MissedInput(Long.MIN_VALUE, null, null, List.of("in.eu"), null));
         SavepointManifest manifest = createManifest(
                 Map.of("in.eu", new Topic("eu", 2), "in.a.eu", new Topic("a.eu", 1)),
                 createPosition("in.eu", 0, "eu", 5),
@@ -60,6 +61,8 @@ class OffsetTranslationTest {
                         createPosition("in.primary.eu", 1, "mirror of eu", 106),
                         createPosition("in.primary.a.eu", 0, "mirror of a.eu", 107));
         assertThat(translated.formerPartitionCounts()).isEqualTo(Map.of("in.primary.eu", List.of(1)));
+        assertThat(translated.catalog().schemas().get(0).missedInput().sources())
+                .containsExactly("in.primary.eu");
     }
 
     @Test
@@ -172,9 +175,9 @@ class OffsetTranslationTest {
                 List.of("replay"),
                 "in",
                 List.of(historyEnd, new EndOffset("a" + suffix, 4, false), finishedEnd),
-                false);
-        catalog = new StateCatalog(List.of(new StateSchema("op", "state", StateSchema.Kind.VALUE, "", "", "")
-                .withMissedInput(new MissedInput(Long.MIN_VALUE, backfill))));
+                false,
+                List.of(0L, 0L));
+        setMissedInput(MissedInput.NONE.withBackfill(backfill));
         SavepointManifest manifest = createManifest(
                 createBackfillSources(new Topic("a", 2)),
                 new SourcePosition("in", 0, "file", 9, ENDED),
@@ -206,6 +209,11 @@ class OffsetTranslationTest {
         mirror.endOffset = 108;
         assertThat(translateOffsets(BY_FINGERPRINT, manifest, Map.of("in", mirror)))
                 .containsExactly(105L);
+    }
+
+    private void setMissedInput(MissedInput missed) {
+        catalog = new StateCatalog(
+                List.of(new StateSchema("op", "state", StateSchema.Kind.VALUE, "", "", "").withMissedInput(missed)));
     }
 
     private static Map<String, Source<?>> createBackfillSources(Topic topic) {
