@@ -8,7 +8,7 @@
 
 Rejected: the first fact alone is sound, but refuses the old keys of every compacted topic with several partitions.
 
-What remains: a topic whose surviving records all match a default partitioner has no trace of a move. That happens by chance with very few keys, or if someone deletes a moved key's old copy with a tombstone to its old partition; that tombstone deletes the key only until it expires. `guarantees.md` has the assumption.
+What remains: a topic whose surviving records all match a default partitioner has no trace of a move. That happens by chance with very few keys, or if someone deletes a moved key's old copy with a tombstone to its old partition; that tombstone deletes the key only until it expires. `guarantees.md` has the assumption, and `findsKeyThatHasMovedAndReturned` is its expected failure.
 
 **Tests.** `BroadcastScenarioTest.refusesValueWhoseTombstoneAnotherPartitionMayHaveRemoved`, `KeyPlacementCheckTest`.
 

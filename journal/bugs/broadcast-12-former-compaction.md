@@ -8,7 +8,7 @@
 
 Rejected: doing so after any gap would refuse each replay across a new key.
 
-What remains: if an old record follows the gap and the successor is recent, the log equals a correctly compacted one. `guarantees.md` has the assumption.
+What remains: if an old record follows the gap and the successor is recent, the log equals a correctly compacted one. `guarantees.md` has the assumption, and `refusesRemovedVersionBeforeOldRecord` is its expected failure.
 
 **Tests.** `BroadcastScenarioTest.refusesVersionThatFormerSettingsHaveRemoved`; `CompactedTopicTest`, with the real cleaner.
 

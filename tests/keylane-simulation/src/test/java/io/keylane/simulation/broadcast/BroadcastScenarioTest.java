@@ -1,8 +1,10 @@
 package io.keylane.simulation.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.CheckpointMode;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +168,22 @@ class BroadcastScenarioTest {
 
         assertThat(decideAt(oldMillis)).isEqualTo(RuleJob.REFUSED);
         assertThat(decideNow()).isEqualTo("new{limit=new}");
+    }
+
+    @Test
+    @KnownIssue("A gap before an old record equals one that the present compaction lag permits.")
+    void refusesRemovedVersionBeforeOldRecord() {
+        rules.appendRule("other", null);
+        cluster.simulation.runFor(HISTORY.plusSeconds(2));
+        long oldMillis = rules.getClockMillis();
+        rules.appendRule("limit", "new");
+        rules.removeEntries(0, 0);
+        restartWorkers();
+
+        String decision = decideAt(oldMillis);
+
+        assertThatThrownBy(() -> assertThat(decision).isIn("old{limit=old}", RuleJob.REFUSED))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
