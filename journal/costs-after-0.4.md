@@ -1,0 +1,12 @@
+# What the fixes after 0.4.0 cost the main job
+
+`benchmarks/run headline --sampled --workload-set cards=2000000 --workload-set events=12000000` on an idle machine with 32 cores, alternating, with a fresh seed per run.
+All runs passed verification at 300,000 events/s. Nothing was tuned.
+
+| Commit | Events per CPU-second | p99, ms | First run, not counted |
+|---|---|---|---|
+| `11bd7881` | 41,459 / 42,055 / 39,865 | 176 / 178 / 189 | 37,169; 195 ms |
+| `83cf9c8a` | 42,752 / 41,602 / 42,082 | 183 / 180 / 178 | 44,508; 177 ms |
+
+The ranges overlap, so no cost shows. `83cf9c8a` has the barrier for the coordinators' backups, the new repairs and the held watermarks. The benchmark uses none of the features whose
+costs are only stated in [bugs](bugs): orderings, panes, broadcast state, lookups and savepoints. The largest of those is that an S3 increment now reads all the runs that it shares.
