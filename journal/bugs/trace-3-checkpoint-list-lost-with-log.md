@@ -1,6 +1,6 @@
 # The list of checkpoints is lost with the coordinators' log
 
-**Found by** a model's independent test of the core, as trace-3. **Open.**
+**Found by** a model's independent test of the core, as trace-3. It was open in 0.4.0, which this entry describes; [listed-11](listed-11-commit-without-backup.md) has the fix.
 
 **How it showed.** After all three coordinators had lost their disks, `keylane checkpoints` listed none of the 437 earlier checkpoints. State and output were exact.
 

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.tagged.TaggedCodec;
@@ -30,7 +31,16 @@ public final class JobRestoration {
                 history.recordUpdate(update, previous, job);
             }
         }
-        return new Change.RestoreJob(job, StoredHistory.packHistory(history));
+        return createRestoration(job, history.listCheckpoints(null, Integer.MAX_VALUE));
+    }
+
+    /** Omits the oldest {@code outcomes} while the log cannot hold the command. */
+    private static Change.RestoreJob createRestoration(JobRecord job, List<StoredCheckpoint> outcomes) {
+        var restoration = new Change.RestoreJob(job, StoredHistory.packSummaries(outcomes));
+        int commandBytes = new Command(job.name(), Long.MAX_VALUE, restoration).toBytes().length;
+        return commandBytes <= ReplicatedLog.MAX_COMMAND_BYTES || outcomes.isEmpty()
+                ? restoration
+                : createRestoration(job, outcomes.subList(outcomes.size() / 4 + 1, outcomes.size()));
     }
 
     /**

@@ -10,7 +10,11 @@ import java.util.List;
  */
 final class PackedOffsets extends AbstractList<SourceOffset> {
     /** The offsets of consecutive partitions. */
-    record OffsetRun(String source, int firstPartition, long[] offsets) {}
+    record OffsetRun(String source, int firstPartition, long[] offsets) {
+        OffsetRun withSource(String newSource) {
+            return new OffsetRun(newSource, firstPartition, offsets);
+        }
+    }
 
     private final List<OffsetRun> runs;
     private final int size;

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.function.Timer;
 import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.Change.StartAttempt;
+import io.keylane.coordinator.state.StoredCheckpoint.Outcome;
+import io.keylane.coordinator.state.StoredCheckpoint.SourceOffset;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
@@ -20,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -223,6 +228,53 @@ final class ClusterStateTest {
         assertThat(getJob().lifecycle().isActive()).isTrue();
         haltJob(new Lifecycle.LogLost(FAILURE, 1));
         assertThat(applyChange(new Change.DeleteJob())).isTrue();
+    }
+
+    @Test
+    void restoresAllOutcomesOfJobWithManySourcesInOneCommand() {
+        List<SourceOffset> offsets = IntStream.range(0, 120)
+                .mapToObj(index -> new SourceOffset("payments.acquirer.authorizations.tenant-" + index, 0, 1L << 40))
+                .toList();
+        List<StoredCheckpoint> expectedOutcomes =
+                fillHistory(epoch -> createOutcome(epoch, epoch % 1000 == 0 ? offsets.subList(1, 100) : offsets, ""));
+
+        assertThat(restoreOutcomesFromBackup().equals(expectedOutcomes)).isTrue();
+    }
+
+    @Test
+    void restoresNewestOutcomesIfAllExceedCommandSize() {
+        List<StoredCheckpoint> outcomes = fillHistory(epoch -> createOutcome(epoch, List.of(), "r".repeat(5000)));
+
+        assertThat(restoreOutcomesFromBackup())
+                .extracting(StoredCheckpoint::epoch)
+                .hasSizeGreaterThan(outcomes.size() / 4)
+                .endsWith(outcomes.size() - 1L, (long) outcomes.size());
+    }
+
+    private List<StoredCheckpoint> fillHistory(IntFunction<StoredCheckpoint> outcomeFactory) {
+        List<StoredCheckpoint> outcomes = IntStream.rangeClosed(1, CheckpointHistory.MAX_CHECKPOINT_COUNT)
+                .mapToObj(outcomeFactory)
+                .toList();
+        outcomes.forEach(state.getHistory("job")::addSummary);
+        return outcomes;
+    }
+
+    private static StoredCheckpoint createOutcome(long epoch, List<SourceOffset> offsets, String declineReason) {
+        Outcome outcome = declineReason.isEmpty() ? Outcome.COMPLETED : Outcome.DECLINED;
+        return new StoredCheckpoint(
+                "1-" + epoch, 1, epoch, outcome, 0, 0, 0, offsets, declineReason, 0, false, false, 0);
+    }
+
+    /** Returns the outcomes that a log with only the job's creation has after the restoration. */
+    private List<StoredCheckpoint> restoreOutcomesFromBackup() {
+        var backup = new Change.RestoreJob(getJob(), StoredHistory.packHistory(state.getHistory("job")));
+        Change restoration = JobRestoration.replayCommands(List.of(new Command("job", 0, backup)));
+        ClusterState restoredState = new ClusterState();
+        restoredState.applyCommand(new Command("job", 0, CREATION));
+        byte[] command = new Command("job", restoredState.findJob("job").revision(), restoration).toBytes();
+        assertThat(command.length).isLessThanOrEqualTo(ReplicatedLog.MAX_COMMAND_BYTES);
+        assertThat(restoredState.applyCommand(Command.fromBytes(command))).isTrue();
+        return restoredState.getHistory("job").listCheckpoints(null, Integer.MAX_VALUE);
     }
 
     private void haltJob(Lifecycle lifecycle) {
