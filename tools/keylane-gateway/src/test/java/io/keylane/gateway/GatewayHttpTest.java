@@ -2,6 +2,8 @@ package io.keylane.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
@@ -17,7 +19,9 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
+import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
+import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.ShardCommits;
@@ -37,10 +41,15 @@ import io.keylane.protocol.message.LookupMessage.LookupResponse;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.stateclient.lookup.LookupClient;
+import io.keylane.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +57,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -288,6 +298,56 @@ class GatewayHttpTest {
 
         assertThat(readResponses()).contains("'count':7");
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    @KnownIssue("Netty's native TLS engine closes its output when it receives close_notify.")
+    @Test
+    void failsToAnswerRequestBeforeTlsHalfClose() throws IOException {
+        assumeTrue(OpenSsl.isAvailable());
+        Path securityDirectory = directory.resolve("security");
+        ClusterAuthority.createCluster(securityDirectory);
+        TlsContexts contexts = ClusterCredentials.load(securityDirectory).loadTlsContexts();
+        channel.pipeline().addFirst(contexts.createOneWayServerContext().newHandler(channel.alloc()));
+        SslHandler clientTls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(securityDirectory
+                        .resolve(ClusterCredentials.AUTHORITY_CERTIFICATE_FILE)
+                        .toFile())
+                .endpointIdentificationAlgorithm(null)
+                .build()
+                .newHandler(channel.alloc());
+        var clientChannel = new EmbeddedChannel(clientTls);
+        String request = formatRequest("POST /v1/lookup", VALID_BODY).replace('\'', '"');
+        assertThat(exchangeTlsRecords(clientChannel, "")).isEmpty();
+        assertThat(exchangeTlsRecords(clientChannel, request)).contains("'count':7");
+
+        clientChannel.writeOutbound(Unpooled.copiedBuffer(request, UTF_8));
+        var unused = clientTls.closeOutbound();
+        String response = exchangeTlsRecords(clientChannel, "");
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(response).contains("'count':7"));
+    }
+
+    /** Sends {@code request} and the pending records of {@code clientChannel}, and returns the decrypted response. */
+    private String exchangeTlsRecords(EmbeddedChannel clientChannel, String request) {
+        var unused = clientChannel.writeAndFlush(Unpooled.copiedBuffer(request, UTF_8));
+        while (!clientChannel.outboundMessages().isEmpty() && channel.isOpen()) {
+            channel.writeInbound(takeMessages(clientChannel.outboundMessages()));
+            simulation.runFor(Duration.ofSeconds(2));
+            channel.runPendingTasks();
+            clientChannel.writeInbound(takeMessages(channel.outboundMessages()));
+        }
+        return takeMessages(clientChannel.inboundMessages()).toString(UTF_8).replace('"', '\'');
+    }
+
+    private static ByteBuf takeMessages(Queue<Object> messages) {
+        ByteBuf bytes = Unpooled.buffer();
+        while (messages.poll() instanceof ByteBuf message) {
+            bytes.writeBytes(message);
+            message.release();
+        }
+        return bytes;
     }
 
     @Test

@@ -52,8 +52,7 @@ class LsmResourceTest {
         return disk.getReadCount() - initialReadCount;
     }
 
-    /** Inserts 1,000 new keys, about 50 KB. */
-    /** Applies the next epoch, with the keys that {@code suffix} selects. */
+    /** Applies the next epoch, with the 1,000 keys that {@code suffix} selects: about 50 KB. */
     private void insertKeys(int suffix, long expiry) {
         Segment segment = new Segment();
         IntStream.range(0, 1000).forEach(index -> segment.put(index + "-" + suffix, VALUE, expiry));
