@@ -10,7 +10,7 @@
 - a header's file whose first `entry_count` lines have the sum, whatever follows;
 - a header's file in which the last exported entry has moved down, because lines were inserted.
 
-The hash is of the stored bytes, so names, values, times and the JSON's layout can be edited as before. If the importing job has replaced a key format, the bytes differ by design, and only the count applies.
+The hash is of the stored bytes, so names, values, times and the JSON's layout can be edited as before. Only the last entry's hash also has its names (claims-1). If the importing job has replaced a key format, the bytes differ by design, and only the count applies.
 
 | Rejected | Fault |
 |---|---|

@@ -20,7 +20,7 @@ record ExpectedEntries(long count, @Nullable EntryChecksum checksum) {
             lineCount++;
             skippedCount += hash == EntryChecksum.NO_HASH ? 1 : 0;
             hashSum += hash;
-            // Lines that were inserted before the last exported one change the sum, but they cannot hide a truncation.
+            // Lines that were inserted before the last exported one change the sum, but they do not hide a truncation.
             hasAllEntries |= isExact(lineCount, hashSum)
                     || (lineCount > count && checksum != null && hash == checksum.lastHash());
         }
@@ -38,11 +38,11 @@ record ExpectedEntries(long count, @Nullable EntryChecksum checksum) {
         }
         throw new StartupException(
                 ("The keys of the input's %d entries do not match entry_checksum in the header of %s, so exported entries are missing, as in a"
-                                + " truncated or overwritten file. If you changed or replaced keys on purpose, remove entry_checksum from the header")
+                                + " truncated or overwritten file. If you changed or replaced keys on purpose, or both renamed and inserted entries, remove entry_checksum from the header")
                         .formatted(total.getLineCount(), headerPath));
     }
 
     private boolean isExact(long lineCount, long hashSum) {
-        return lineCount == count && (checksum == null || hashSum == checksum.hashSum());
+        return lineCount == count && (checksum == null || checksum.matchesKeys(hashSum));
     }
 }

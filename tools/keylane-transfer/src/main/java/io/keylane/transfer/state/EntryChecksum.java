@@ -13,10 +13,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The header's {@code entry_checksum}, which shows whether an import has the exported entries. An entry's hash covers the bytes of its
- * key and of its map key, index or tag. It omits what users edit: names, values, times and the JSON's layout.
+ * The header's {@code entry_checksum}, which shows whether an import has the exported entries. The low 32 bits of an entry's hash
+ * cover the bytes of its key and of its map key, index or tag, and the high bits the names of its operator and state. It omits values,
+ * times and the JSON's layout.
  *
- * @param hashSum over all entries
+ * @param hashSum over all entries; only its low 32 bits are compared, so that users can edit names
  * @param lastHash that of the last line with a hash
  * @param keyFormatHashes one for the keys of each operator and each map
  */
@@ -36,12 +37,12 @@ public record EntryChecksum(long hashSum, long lastHash, List<Long> keyFormatHas
 
         /** Returns whether {@code entry} has a hash. */
         boolean addEntry(StateEntry entry) {
-            boolean hasHash = formats.get(entry.key().stateId()).isDeclared();
-            if (hasHash) {
-                long hash = hashEntry(entry.key());
+            StateFormat format = formats.get(entry.key().stateId());
+            if (format.isDeclared()) {
+                long hash = hashEntry(format.schema(), entry.key());
                 addEntries(hash, hash);
             }
-            return hasHash;
+            return format.isDeclared();
         }
 
         void addEntries(long addedSum, long addedLastHash) {
@@ -54,11 +55,18 @@ public record EntryChecksum(long hashSum, long lastHash, List<Long> keyFormatHas
         }
     }
 
-    static long hashEntry(StorageKeys.DecodedKey key) {
+    static long hashEntry(StateSchema schema, StorageKeys.DecodedKey key) {
         var bytes = new ByteWriter();
         bytes.writeSizedBytes(key.key(), 0, key.key().length);
         bytes.writeBytes(key.suffix());
-        return hashBytes(bytes.toByteArray());
+        // An odd number keeps the result different from NO_HASH.
+        long nameHash = 2L * (31 * schema.operator().hashCode() + schema.state().hashCode()) + 1;
+        return (nameHash << Integer.SIZE) | Integer.toUnsignedLong((int) hashBytes(bytes.toByteArray()));
+    }
+
+    /** Returns whether entries whose hashes add up to {@code otherHashSum} have the exported keys, under any names. */
+    public boolean matchesKeys(long otherHashSum) {
+        return (int) otherHashSum == (int) hashSum;
     }
 
     /** @throws IllegalArgumentException if {@code text} is not a result of {@link #formatChecksum} */

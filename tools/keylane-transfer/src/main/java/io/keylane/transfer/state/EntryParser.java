@@ -80,7 +80,7 @@ public final class EntryParser {
             Entries.writeCell(
                     writer, valueWriter.getArray(), 0, valueWriter.getSize(), TaggedExpiry.encodeUntaggedField(expiry));
         }
-        return EntryChecksum.hashEntry(StorageKeys.decodeKey(keyWriter.toByteArray()));
+        return EntryChecksum.hashEntry(format.schema(), StorageKeys.decodeKey(keyWriter.toByteArray()));
     }
 
     private long getWatermark(StateFormat format, int keyGroup) {

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +129,28 @@ class EntryCountTest {
 
         lines.set(0, lines.get(0).replaceFirst("\"entry_checksum\":\"[^\"]+\",", ""));
         assertThat(importLines(lines)).isEqualTo(2 + appendedCount + " entries");
+    }
+
+    @ParameterizedTest(name = "operator={0} state={1}")
+    @CsvSource({"op,note", "other,text"})
+    void refusesTruncationBeforeLinesOfOtherStateWithSameKeys(String operator, String state) throws IOException {
+        List<String> lines = exportEntries(() -> 3, "text");
+        List<String> addedLines = lines.stream()
+                .skip(1)
+                .map(line -> line.replace("\"op\"", "'" + operator + "'")
+                        .replace("\"state\":\"text\"", "'state':'" + state + "'"))
+                .toList();
+        graph = new JobGraph();
+        var text = ValueState.declare("text", Serializers.STRING);
+        addFunction(addSource(graph, "input"), "op", 0, text, ValueState.declare("note", Serializers.STRING));
+        addFunction(addSource(graph, "other-input"), "other", 0, text);
+
+        assertThatThrownBy(() -> importLines(concatenateLines(lines.subList(0, 3), addedLines)))
+                .hasMessageContaining("entry_checksum");
+        assertThat(importLines(concatenateLines(lines, addedLines))).isEqualTo("6 entries");
+        assertThat(importLines(
+                        concatenateLines(concatenateLines(lines.subList(0, 1), addedLines), lines.subList(1, 4))))
+                .isEqualTo("6 entries");
     }
 
     @ParameterizedTest(name = "index={0}")
@@ -229,6 +252,10 @@ class EntryCountTest {
                     .writeAllEntries(pin -> List.of());
         }
         return output.toString().lines().toList();
+    }
+
+    private static List<String> concatenateLines(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     private static String createLine(long key) {
