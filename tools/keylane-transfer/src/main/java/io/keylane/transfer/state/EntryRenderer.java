@@ -3,6 +3,7 @@ package io.keylane.transfer.state;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
+import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.StorageKeys;
 import java.io.IOException;
@@ -11,7 +12,9 @@ import java.io.IOException;
 final class EntryRenderer {
     private EntryRenderer() {}
 
-    static void writeEntry(StateEntry entry, StateFormat format, JsonGenerator generator) throws IOException {
+    /** The expiry follows {@code stored}, because {@code format} may come from a job version or arguments with another TTL. */
+    static void writeEntry(StateEntry entry, StateFormat format, StateCatalog stored, JsonGenerator generator)
+            throws IOException {
         StorageKeys.DecodedKey key = entry.key();
         generator.writeStartObject();
         generator.writeStringField("operator", format.schema().operator());
@@ -29,7 +32,8 @@ final class EntryRenderer {
             format.value().writeField(generator, "value", entry.value());
             if (entry.expiry() != State.NO_EXPIRY) {
                 generator.writeNumberField(
-                        "expiry", format.schema().resolveTtlHistory().fromCellExpiry(entry.expiry()));
+                        "expiry",
+                        stored.schemas().get(key.stateId()).resolveTtlHistory().fromCellExpiry(entry.expiry()));
             }
         }
         if (!format.isDeclared()) {

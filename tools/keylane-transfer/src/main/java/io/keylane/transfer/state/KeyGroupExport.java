@@ -68,7 +68,7 @@ public final class KeyGroupExport {
                 (pageShard, page, isLast) ->
                         CheckpointScanner.visitEntries(converter.convertPage(page), this::isErased, entry -> {
                             EntryRenderer.writeEntry(
-                                    entry, formats.get(entry.key().stateId()), generator);
+                                    entry, formats.get(entry.key().stateId()), checkpoint.catalog(), generator);
                             generator.writeRaw('\n');
                             entryCount[0]++;
                             accumulator.addEntry(entry);

@@ -156,6 +156,6 @@ final class StateQuery {
     }
 
     private void writeEntry(StateEntry entry) throws IOException {
-        EntryRenderer.writeEntry(entry, formats.get(entry.key().stateId()), generator);
+        EntryRenderer.writeEntry(entry, formats.get(entry.key().stateId()), checkpoint.catalog(), generator);
     }
 }

@@ -167,7 +167,8 @@ class ExportRoundTripTest {
                 CheckpointScanner.visitEntries(batch.entries().takeEntries().getOrDefault(0, new byte[0]), entry -> {
                     var output = new ByteArrayOutputStream();
                     try (JsonGenerator generator = ValueJson.MAPPER.createGenerator(output)) {
-                        EntryRenderer.writeEntry(entry, formats.get(entry.key().stateId()), generator);
+                        EntryRenderer.writeEntry(
+                                entry, formats.get(entry.key().stateId()), source.getCatalog(), generator);
                     }
                     lines.add(output.toString(UTF_8).replace('"', '\'').replace("\\uD83D\\uDE00", "😀"));
                 });
