@@ -27,6 +27,8 @@ final class JvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 // The default stack overflows for a polymorphic JSON value within the limit of 1,000 levels.
                 "-Xss8m",
+                // JsonFormat declares such a value invalid only if the error's stack trace is complete.
+                "-XX:MaxJavaStackTraceDepth=16384",
                 // Avoids full collections while classes are loaded.
                 "-XX:MetaspaceSize=128m",
                 // Sampled buffers would record stack traces.

@@ -1,10 +1,12 @@
 package io.keylane.launcher.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.json.JsonFormat;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,12 +56,30 @@ class JvmOptionsTest {
         }
     }
 
+    static final class InvalidCommentReader {
+        public static void main(String[] arguments) {
+            String json = "{\"@type\":\"comment\",\"reply\":".repeat(1000) + "7" + "}".repeat(1000);
+
+            assertThatExceptionOfType(MalformedBytesException.class)
+                    .isThrownBy(() -> JsonFormat.forClass(Post.class).fromJson(json));
+        }
+    }
+
     @Test
     void hasStackForJsonAtItsNestingLimit() throws Exception {
+        runWithCommonOptions(Comment.class);
+    }
+
+    @Test
+    void declaresJsonInvalidAtItsNestingLimit() throws Exception {
+        runWithCommonOptions(InvalidCommentReader.class);
+    }
+
+    private void runWithCommonOptions(Class<?> mainClass) throws Exception {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JvmOptions.getCommonOptions());
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Comment.class.getName()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
         Path log = directory.resolve("output.log");
 
         Process process = new ProcessBuilder(command)
