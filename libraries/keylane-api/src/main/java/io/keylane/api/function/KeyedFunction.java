@@ -21,7 +21,7 @@ public interface KeyedFunction<K, I, O> extends FunctionLifecycle {
     }
 
     /**
-     * For a function that implements windows: returns the latest time whose windows it removes at {@code watermark}. The
+     * For a function that implements windows or patterns: returns the latest time whose records it no longer accepts at {@code watermark}. The
      * job stores the highest result for {@link KeyContext#getRestoredCleanupWatermark}.
      */
     default long getCleanupWatermark(long watermark) {

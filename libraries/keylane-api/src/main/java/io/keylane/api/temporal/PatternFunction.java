@@ -53,6 +53,12 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
         return List.of(partialMatches);
     }
 
+    /** An import may lower a key's watermark to that of another key group. This one keeps the ordering from passing on late records. */
+    @Override
+    public long getCleanupWatermark(long watermark) {
+        return watermark;
+    }
+
     @Override
     public Callback<List<T>> processRecord(K key, T record, StateReader reader) {
         long timeMillis = eventTimeMillis.applyAsLong(record);

@@ -151,6 +151,16 @@ final class TaskCluster {
         startAttempt(1);
     }
 
+    /** Starts one task as after an import that has merged all key groups with one that lags at {@code watermark}. */
+    void startAttemptAtWatermark(long watermark) {
+        Arrays.fill(keyGroupWatermarks, watermark);
+        positions = positions.stream()
+                .map(position -> new SourcePosition(
+                        position.source(), position.partition(), position.identity(), position.offset(), watermark))
+                .toList();
+        startAttempt(1);
+    }
+
     /** Lets task 0 of later attempts read all partitions, as after an addition to {@code source}. */
     void mergePartitions(String source) {
         formerPartitionCounts = Map.of(source, List.of(1));

@@ -6,6 +6,7 @@ import io.keylane.api.DataStream;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.temporal.SequencePattern;
 import io.keylane.api.window.Windows;
 import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
@@ -73,6 +74,31 @@ class TimerBurstOrderTest {
         scenario.commitInput();
 
         assertThat(scenario.outputs).containsExactlyInAnyOrder("lagging has 2", "leading is late");
+    }
+
+    @Test
+    void keepsPartialMatchOfKeyThatWasAheadOfMergedKeyGroups() {
+        SequencePattern<Event> pattern = SequencePattern.<Event>builder(Duration.ofSeconds(1))
+                .addStep(event -> event.text().equals("first"))
+                .addStep(event -> event.text().equals("second"))
+                .build();
+        TaskScenario scenario = new TaskScenario(
+                events -> events.keyBy(Event::key, Serializers.STRING, EVENTS)
+                        .matchPattern("pattern", pattern, Event::timeMillis)
+                        .map(match -> match.get(0).key() + " matches"),
+                LIMITS,
+                TaskTiming.DEFAULT);
+        scenario.sendEvent("leading", 100, "first");
+        scenario.sendEvent("clock", 110, "");
+        scenario.commitInput();
+
+        scenario.cluster.startAttemptAtWatermark(50);
+        scenario.sendEvent("leading", 90, "second");
+        scenario.sendEvent("leading", 120, "second");
+        scenario.sendEvent("clock", 200, "");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("leading matches");
     }
 
     /** At time 30, each key has the cleanup timer of its session [0, 5) and then the firing timer of [25, 30). */
