@@ -6,7 +6,7 @@
 
 **Fix.** A waiting record and its key's sequence do not expire. The timer deletes the record, and `runDespiteDeadLetter` repeats that after a dead letter. The sequence expires once its latest time is delivered; otherwise a new record could replace a waiting one.
 
-**Left.** Records that 0.4.0 stored keep their expiry. The records of a join and partial matches still expire by their TTL while their operator is removed.
+**Left.** Records that 0.4.0 stored keep their expiry. The records of a join and partial matches still expire by their TTL while their operator is removed: `RemovedOperatorTest.failsToKeepRecordOfJoinThatIsDeclaredAgain` and `failsToKeepPartialMatchOfOperatorThatIsDeclaredAgain`. Storage has one watermark for all states.
 
 **Test.** `RemovedOperatorTest.keepsOrderedRecordsOfOperatorThatIsDeclaredAgain`.
 

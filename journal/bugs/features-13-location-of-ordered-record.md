@@ -7,6 +7,7 @@
 **Fix.** The timer's tag ends with the location, which the engine then uses for failures, dead letters and counts. The ordering omits a skipped record. The coordinator accepts a covered offset if it is that of the last failure, in an ordered operator.
 
 **Left.** Records that 0.4.0 has stored have no location, and neither has a failure in a chained operator after the ordering. The last failure outlives its attempt, so a skip is also accepted, without effect, after the record has succeeded.
+`SkipScenarioTest.failsToSkipOrderedRecordThatFailsInChainedOperator` shows the chained case. The stored location cannot simply replace a timer's: `ReplayMarks` and `LargeRecordBudget` take that field for an offset that a rollback reads again.
 
 **Tests.** `SkipScenarioTest.skipsRecordThatFailsAfterOrderingHasStoredIt` and `TemporalOperatorTest.namesSourceLocationInDeadLetterOfStoredRecord`.
 

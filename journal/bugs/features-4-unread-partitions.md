@@ -17,7 +17,7 @@ An empty partition holds the watermark until its idle timeout. A failed preview 
 
 **Wrong guess.** Exempting only the history from the drift seemed enough. Another source would then pause at the limit, hold the proposal there, and pause the history.
 
-**Left.** An independent history on several tasks does not hold the watermark between its end and the next attempt. If the first live record has too high a time and is skipped later, another source can raise the watermark to that time.
+**Left.** An independent history on several tasks does not hold the watermark between its end and the next attempt. If the first live record has too high a time and is skipped later, another source can raise the watermark to that time (`UnreadPartitionTest.failsToIgnoreLiveRecordThatIsSkippedAfterIndependentHistory`).
 A partition that is added while an attempt reads up to an earlier boundary holds nothing until the workers discover it.
 
 **Test.** `UnreadPartitionTest`.

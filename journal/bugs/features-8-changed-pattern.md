@@ -8,7 +8,7 @@
 
 Refusing a changed pattern is impossible, since predicates have no identity.
 
-**Left.** Records between two steps are not stored, so they cannot be tested against a changed exclusion. `upgrades.md` says so.
+**Left.** Records between two steps are not stored, so they cannot be tested against a changed exclusion. `upgrades.md` says so, and `TemporalOperatorTest.failsToDiscardPartialMatchThatChangedExclusionForbids` shows it.
 
 **Tests.** `TemporalOperatorTest.continuesOnlyPartialMatchesThatFitChangedPattern` and `discardsPartialMatchThatAddedExclusionHasNotTested`.
 

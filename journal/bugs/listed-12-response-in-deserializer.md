@@ -14,8 +14,8 @@
 | Wrap each callback that gets the parser or context | About ten kinds of Jackson handlers, also in a mapper that the job builds. A missed one loses records, whereas a missing frame now only restarts the job. |
 | Require a declaration for each binding error of a type with any custom deserializer | An ordinary invalid field would restart such a job. |
 
-**Left.** A function, Kafka decoder or record constructor that parses a response with a built-in format must still wrap the exception, since it may equally parse the record's own bytes. `guarantees.md` states that.
+**Left.** A function, Kafka decoder or record constructor that parses a response with a built-in format must still wrap the exception, since it may equally parse the record's own bytes. `guarantees.md` states that, and `ServiceResponseTest.failsToKeepRecordIfFunctionParsesResponseWithFormat` shows it.
 
 **Tests.** `ServiceResponseTest.keepsRecordIfNestedFormatRefusesResponse` and `keepsRecordIfResponseCannotBeBound`. The Avro change has no test of its own.
 
-**Cost.** A record of a recursive type with a binding error below 1,024 stack frames restarts the job until it is skipped. A deserializer that parses part of the record with a nested format must declare that error.
+**Cost.** It needs complete stack traces; see [watermarks-1](watermarks-1-deep-invalid-json.md). A deserializer that parses part of the record with a nested format must declare that error.

@@ -63,5 +63,9 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

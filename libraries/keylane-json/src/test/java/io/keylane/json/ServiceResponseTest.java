@@ -1,7 +1,10 @@
 package io.keylane.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchException;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -18,6 +21,7 @@ import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.DeadLetterPolicy;
 import io.keylane.api.serialization.CodecException;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -165,6 +169,18 @@ class ServiceResponseTest {
                 .matches(exception -> !policy.acceptsException((Exception) exception));
         assertThatThrownBy(() -> FORMAT.fromBytes("{\"sharedMapper\":\"declared\"}".getBytes(UTF_8)))
                 .matches(exception -> policy.acceptsException((Exception) exception));
+    }
+
+    @KnownIssue("listed-12: a function may pass either the record's own bytes or a service's response to a format.")
+    @Test
+    void failsToKeepRecordIfFunctionParsesResponseWithFormat() {
+        var policy = new DeadLetterPolicy(new SideOutput<>("letters"), exception -> false);
+        Exception failure =
+                catchException(() -> JsonFormat.forClass(Schema.class).fromJson("<html>503</html>"));
+        boolean isDeadLetter = policy.acceptsException(failure);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(isDeadLetter).isFalse());
     }
 
     @ParameterizedTest

@@ -3,13 +3,19 @@ package io.keylane.testing;
 import static io.keylane.testing.GraphJob.keyEvents;
 import static io.keylane.testing.GraphJob.readTimedEvents;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.KeyedStream;
+import io.keylane.api.temporal.JoinInterval;
+import io.keylane.api.temporal.SequencePattern;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
 import io.keylane.testing.TestJob.Event;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -69,24 +75,76 @@ class RemovedOperatorTest {
         assertThat(harness.getOutput(Long.class)).containsExactly(3L);
     }
 
+    @KnownIssue("core-2: storage reclaims a removed operator's entries by the watermark of the remaining operators.")
+    @Test
+    void failsToKeepPartialMatchOfOperatorThatIsDeclaredAgain() {
+        SequencePattern<Event> pattern = SequencePattern.<Event>builder(Duration.ofSeconds(1))
+                .addSteps(2, event -> true)
+                .build();
+        Function<KeyedStream<String, Event>, DataStream<?>> operator =
+                events -> events.matchPattern("refund-windows", pattern, Event::timeMillis)
+                        .map(match -> (long) match.size());
+        assertThat(runThroughRemoval(operator, 300)).containsExactly(2L);
+        List<Long> output = runThroughRemoval(operator, 10_000);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(output).containsExactly(2L));
+    }
+
+    @KnownIssue("core-2: storage reclaims a removed operator's entries by the watermark of the remaining operators.")
+    @Test
+    void failsToKeepRecordOfJoinThatIsDeclaredAgain() {
+        var interval =
+                JoinInterval.create(Event::timeMillis, Event::timeMillis, Duration.ofMillis(1), Duration.ofSeconds(1));
+        Function<KeyedStream<String, Event>, DataStream<?>> operator = events -> events.joinWithin(
+                "refund-windows", events, interval, (first, second) -> second.timeMillis() - first.timeMillis());
+        assertThat(runThroughRemoval(operator, 300)).containsExactly(400L);
+        List<Long> output = runThroughRemoval(operator, 10_000);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(output).containsExactly(400L));
+    }
+
+    /** The refunds have the times 100 and 500. Between them, the job runs without {@code operator} up to {@code endTimeMillis}. */
+    private static List<Long> runThroughRemoval(
+            Function<KeyedStream<String, Event>, DataStream<?>> operator, long endTimeMillis) {
+        GraphJob job = createJob(true, operator);
+        JobHarness harness = JobHarness.builder(job).start();
+        harness.addRecords("refunds", new Event("a", 100));
+        harness.advanceEventTime(200);
+        harness.upgradeJob(createJob(false, operator));
+        for (long timeMillis = 300; timeMillis <= endTimeMillis; timeMillis += 1000) {
+            harness.advanceEventTime(timeMillis);
+        }
+        harness.upgradeJob(job);
+        harness.addRecords("refunds", new Event("a", 500));
+        harness.advanceEventTime(40_000);
+        return harness.getOutput(Long.class);
+    }
+
     private static GraphJob createJob(Windows windows, boolean hasRefunds) {
         return createJob(windows, hasRefunds, events -> events);
     }
 
     private static GraphJob createJob(
             Windows windows, boolean hasRefunds, UnaryOperator<KeyedStream<String, Event>> ordering) {
+        return createJob(hasRefunds, events -> ordering.apply(events)
+                .window(windows, Event::timeMillis)
+                .withAllowedLateness(Duration.ofSeconds(10))
+                .countRecords("refund-windows")
+                .map(WindowResult::value));
+    }
+
+    private static GraphJob createJob(
+            boolean hasRefunds, Function<KeyedStream<String, Event>, DataStream<?>> refundOperator) {
         return new GraphJob(graph -> {
             keyEvents(readTimedEvents(graph, "payments"))
                     .window(TUMBLING, Event::timeMillis)
                     .countRecords("payment-windows")
                     .writeTo(Placeholders.createSink());
             if (hasRefunds) {
-                DataStream<Event> refunds = readTimedEvents(graph, "refunds");
-                ordering.apply(keyEvents(refunds))
-                        .window(windows, Event::timeMillis)
-                        .withAllowedLateness(Duration.ofSeconds(10))
-                        .countRecords("refund-windows")
-                        .map(WindowResult::value)
+                refundOperator
+                        .apply(keyEvents(readTimedEvents(graph, "refunds")))
                         .writeTo(Placeholders.createSink());
             } else {
                 graph.confirmRemoval("refunds");

@@ -1,6 +1,7 @@
 package io.keylane.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.JobGraph;
@@ -17,6 +18,7 @@ import io.keylane.api.state.State;
 import io.keylane.api.temporal.JoinInterval;
 import io.keylane.api.temporal.SequencePattern;
 import io.keylane.testing.RandomInput.Payment;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -205,6 +208,20 @@ class TemporalOperatorTest {
 
         assertThat(matchThroughUpgrade(createPattern(1, 1, 1, 3).build(), changed))
                 .isEmpty();
+    }
+
+    @KnownIssue("features-8: the records between two steps are not stored, and predicates cannot be compared.")
+    @Test
+    void failsToDiscardPartialMatchThatChangedExclusionForbids() {
+        IntFunction<SequencePattern<Payment>> createVersion = excludedAmount -> createPattern(1)
+                .excludeRecords(payment -> payment.amount() == excludedAmount)
+                .addSteps(2, payment -> payment.amount() == 1)
+                .addStep(payment -> payment.amount() == 2)
+                .build();
+        List<Ids> matches = matchThroughUpgrade(createVersion.apply(8), createVersion.apply(9));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(matches).isEmpty());
     }
 
     private static SequencePattern.Builder<Payment> createPattern(int... amounts) {

@@ -2,6 +2,7 @@ package io.keylane.testing;
 
 import static io.keylane.testing.GraphJob.keyEvents;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.JobGraph;
@@ -17,6 +18,7 @@ import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
 import io.keylane.testing.TestJob.Event;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -109,6 +111,27 @@ class UnreadPartitionTest {
         assertThat(getOutput()).containsExactly(1L, 2L, 1L);
     }
 
+    @KnownIssue("features-4: only a task that reads all of a history holds the watermark after its end.")
+    @Test
+    void failsToIgnoreLiveRecordThatIsSkippedAfterIndependentHistory() {
+        startAttempt(graph -> {
+            var history = new TopicSource(new long[][] {{1, 11}, {2, 12}}, List.of());
+            history.isBounded = true;
+            Source<Event> live = new TopicSource(new long[][] {{900, 21, LAST_TIME_MILLIS}}, List.of());
+            Source<Event> other = new TopicSource(new long[][] {{LAST_TIME_MILLIS}}, List.of());
+            return readTimed(graph, "hybrid", HybridSource.create(history, live, List.of(0L)))
+                    .union(readTimed(graph, "other", other));
+        });
+        cluster.skipRecord("hybrid", 2, 0);
+        restartJob();
+        restartJob();
+        List<Long> output = getOutput();
+
+        assertThat(output).startsWith(2L, 2L);
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(output).containsExactly(2L, 2L, 1L));
+    }
+
     @Test
     void countsEarlyRecordOfPartitionBeyondPlannedBoundary() {
         long[][] timesMillis = {{1, 11, 21, 31, LAST_TIME_MILLIS}, {12, LAST_TIME_MILLIS}};
@@ -130,6 +153,11 @@ class UnreadPartitionTest {
     }
 
     private void startJob(Function<JobGraph, DataStream<Event>> input) {
+        startAttempt(input);
+        restartJob();
+    }
+
+    private void startAttempt(Function<JobGraph, DataStream<Event>> input) {
         cluster.startWorkers(
                 new GraphJob(graph -> keyEvents(input.apply(graph))
                         .window(Windows.createTumbling(Duration.ofMillis(10)), Event::timeMillis)
@@ -138,7 +166,6 @@ class UnreadPartitionTest {
                         .writeTo(connectors.getDestination().createSink(0))),
                 List.of());
         cluster.runUntilIdle();
-        restartJob();
     }
 
     /** The next attempt passes each boundary that a checkpoint covers. */
@@ -151,11 +178,12 @@ class UnreadPartitionTest {
         return connectors.getDestination().selectRecords(sinkIndex -> true, Long.class);
     }
 
-    /** Partitions that never end. */
+    /** Independent partitions. */
     private static final class TopicSource implements Source<Event> {
         private final long[][] timesMillis;
         private final List<PartitionBoundary> boundaries;
         private ReaderAlignment alignment = ReaderAlignment.UNORDERED;
+        private boolean isBounded;
 
         TopicSource(long[][] timesMillis, List<PartitionBoundary> boundaries) {
             this.timesMillis = timesMillis;
@@ -199,6 +227,9 @@ class UnreadPartitionTest {
                             offsets.put(partition, offset + 1);
                             output.emitRecord(
                                     partition, offset, new Event("key", timesMillis[partition][(int) offset]));
+                            if (isBounded && offset + 1 == timesMillis[partition].length) {
+                                output.endPartition(partition);
+                            }
                             return 1;
                         }
                     }

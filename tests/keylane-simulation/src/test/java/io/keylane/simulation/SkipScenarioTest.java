@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -14,6 +15,7 @@ import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,7 @@ class SkipScenarioTest {
                 switch (event.text()) {
                     case "fatal" -> throw new ConnectorException("Injected");
                     case "exception" -> throw new ArithmeticException("Injected");
+                    case "chained exception" -> context.emit("exception");
                     default -> context.emit(event.text());
                 }
             };
@@ -74,14 +77,7 @@ class SkipScenarioTest {
     @Test
     void skipsRecordThatFailsAfterOrderingHasStoredIt() {
         cluster = new CustomJobCluster(new Echo(), 2, StorageSettings.DEFAULT);
-        cluster.operatorFactory =
-                events -> events.orderByEventTime(Event::timeMillis).process("operator", new Echo());
-        commitFirstRecord();
-        Stream.of("before", "exception", "after")
-                .forEach(text -> cluster.input.appendRecord(0, new Event("key", 10, text)));
-        cluster.commitInput();
-        cluster.input.appendRecord(1, new Event("key", 20, "waiting"));
-        cluster.simulation.runFor(Duration.ofSeconds(20));
+        failAfterOrdering("exception");
         assertThat(cluster.getJobRecord().lifecycle().failure().formatSkipCommand())
                 .isEqualTo("keylane skip input 0 2");
         assertThat(skipRecord("input", 1)).isCompletedExceptionally();
@@ -90,6 +86,31 @@ class SkipScenarioTest {
         cluster.simulation.runFor(Duration.ofSeconds(20));
 
         assertThat(cluster.getOutputs()).containsExactly("first", "before", "after");
+    }
+
+    @KnownIssue("features-13: a timer's output has no offset, because flow control needs ascending ones.")
+    @Test
+    void failsToSkipOrderedRecordThatFailsInChainedOperator() {
+        cluster = new CustomJobCluster(new Echo(), 2, StorageSettings.DEFAULT);
+        cluster.chainedFunction = new Echo();
+        failAfterOrdering("chained exception");
+        assertThat(cluster.getJobRecord().lifecycle().failure().operator()).startsWith("chained-");
+        CompletableFuture<SkippedRecord> response = skipRecord("input", 2);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(response).isCompleted());
+    }
+
+    /** A checkpoint covers the record with {@code failingText} at offset 2 before it runs. */
+    private void failAfterOrdering(String failingText) {
+        cluster.operatorFactory =
+                events -> events.orderByEventTime(Event::timeMillis).process("operator", new Echo());
+        commitFirstRecord();
+        Stream.of("before", failingText, "after")
+                .forEach(text -> cluster.input.appendRecord(0, new Event("key", 10, text)));
+        cluster.commitInput();
+        cluster.input.appendRecord(1, new Event("key", 20, "waiting"));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
     }
 
     @Test
