@@ -11,7 +11,7 @@
 **Fix.** The start of each partition carries its end to the Kafka readers, also in a backfill. They stop there as at a boundary, and a missing offset beyond it is no failure.
 In a merge, an ended partition takes part without input, so partitions no longer have to end together. `isPaused` is forwarded.
 
-**What remains.** A worker that starts after an addition is refused until `endAtOffsets` names the new partitions. A merge pauses only when all its partitions are ahead, because it must keep their order.
+**What remains.** A worker that starts after an addition is refused until `endAtOffsets` names the new partitions, as the expected failure `BoundedTopicTest.failsToStartAfterAddition` shows: the source cannot tell an added partition from a forgotten one. A merge pauses only when all its partitions are ahead, because it must keep their order.
 
 **Test.** `BoundedTopicTest`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A replay gets the skips of its live source, renumbered if that is a `HybridSource`.
 
-**What remains.** Savepoints and exports do not include the skips, so a backfill after a restore or import applies the record. A backfill's history is other input, and needs its own skip.
+**What remains.** Savepoints and exports do not include the skips, so a backfill after a restore or import applies the record. The expected failure `StoredPositionTest.failsToKeepSkipInRestore` shows the lost skip. A backfill's history is other input, and needs its own skip.
 
 **Test.** `BackfillTest.omitsRecordThatLiveSourceHasSkipped`.
 

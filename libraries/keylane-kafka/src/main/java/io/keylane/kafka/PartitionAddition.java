@@ -6,12 +6,15 @@ import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
 import io.keylane.kafka.client.RetryLoop;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -79,9 +82,7 @@ public final class PartitionAddition implements AutoCloseable {
 
     void createLogTopic() {
         if (!hasLogTopic()) {
-            int replicaCount = Math.min(
-                    MAX_LOG_REPLICA_COUNT,
-                    awaitResult(admin.describeCluster().nodes()).size());
+            int replicaCount = Math.min(MAX_LOG_REPLICA_COUNT, countBrokers());
             var logTopic = new NewTopic(BoundaryLog.LOG_TOPIC, 1, (short) replicaCount)
                     .configs(Map.of(
                             TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -93,12 +94,46 @@ public final class PartitionAddition implements AutoCloseable {
             awaitResult(admin.createTopics(List.of(logTopic)).all());
         }
         producer.partitionsFor(BoundaryLog.LOG_TOPIC);
-        String policy = runRequests(retries -> new ClusterAdmin(retries).describeTopicConfig(BoundaryLog.LOG_TOPIC))
-                .get(TopicConfig.CLEANUP_POLICY_CONFIG);
+        Map<String, String> config =
+                runRequests(retries -> new ClusterAdmin(retries).describeTopicConfig(BoundaryLog.LOG_TOPIC));
+        String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
         if (!TopicConfig.CLEANUP_POLICY_COMPACT.equals(policy)) {
             throw new ConnectorException(
                     "Topic '%s' has cleanup.policy=%s, expected compact, so its boundaries would expire"
                             .formatted(BoundaryLog.LOG_TOPIC, policy));
+        }
+        requireWritableLog(Integer.parseInt(config.getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "1")));
+    }
+
+    /** Kafka lists only running brokers, but also assigns replicas to stopped ones, which the input's replicas reveal. */
+    private int countBrokers() {
+        Set<Integer> brokerIds = new HashSet<>();
+        awaitResult(admin.describeCluster().nodes()).forEach(node -> brokerIds.add(node.id()));
+        runRequests(retries -> new ClusterAdmin(retries).describeTopic(topic.name()))
+                .partitions()
+                .forEach(partition -> brokerIds.addAll(partition.replicas()));
+        return brokerIds.size();
+    }
+
+    /** A write would otherwise wait for its delivery timeout while the producers are paused. */
+    private void requireWritableLog(int minInSyncCount) {
+        Predicate<ClusterView.Topic> isWritable = log -> {
+            ClusterView.Partition partition = log.partitions().get(0);
+            return partition.inSyncReplicas().size()
+                    >= Math.min(minInSyncCount, partition.replicas().size());
+        };
+        ClusterView.Topic log =
+                runRequests(retries -> new ClusterAdmin(retries).describeTopic(BoundaryLog.LOG_TOPIC, isWritable));
+        if (!isWritable.test(log)) {
+            ClusterView.Partition partition = log.partitions().get(0);
+            throw new ConnectorException(
+                    ("Topic '%s' has replicas=%s and inSyncReplicas=%s, but min.insync.replicas=%d. No partition was added."
+                                    + " Start its brokers, or reassign it to further ones")
+                            .formatted(
+                                    BoundaryLog.LOG_TOPIC,
+                                    partition.replicas(),
+                                    partition.inSyncReplicas(),
+                                    minInSyncCount));
         }
     }
 

@@ -1,9 +1,12 @@
 package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.AddedPartitionTest.ManualAlignment;
+import io.keylane.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -74,6 +77,19 @@ class BoundedTopicTest extends BrokerFixture {
 
             assertThat(reader.records).hasSize(11);
         }
+    }
+
+    @KnownIssue("A worker that starts after an addition is refused until endAtOffsets names the added partitions.")
+    @Test
+    void failsToStartAfterAddition() throws Exception {
+        broker.setPartitionCount(topic, 4);
+        while (source.listPartitions().size() < 4) {
+            Thread.sleep(20);
+        }
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThatCode(source::discoverPartitions).doesNotThrowAnyException())
+                .withMessageContaining("must name all 4 partitions");
     }
 
     private void readToEnd(TestReader reader, int partitionCount) throws Exception {

@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.EncodedRecords;
@@ -12,7 +13,9 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -155,6 +158,51 @@ class ReplicatedTopicTest {
                 third.startServer();
             }
             assertThat(topic.transferValue("a")).containsExactly("a");
+        }
+    }
+
+    @Test
+    void replicatesBoundariesToStoppedBrokerAndRefusesAdditionWithoutQuorum() throws Exception {
+        KafkaCluster cluster = KafkaCluster.builder(first.getAddress()).build();
+        try (var topic = new OpenTopic("growing", List.of(1, 2, 3), Map.of());
+                var addition = new PartitionAddition(cluster, "growing", 2)) {
+            Deque<TestBroker> stoppedBrokers = new ArrayDeque<>();
+            try {
+                third.stopServer();
+                stoppedBrokers.push(third);
+                awaitBrokerCount(topic.session, 2);
+
+                addition.createLogTopic();
+
+                assertThat(topic.session
+                                .describeTopic(BoundaryLog.LOG_TOPIC)
+                                .partitions()
+                                .get(0)
+                                .replicas())
+                        .hasSize(3);
+
+                second.stopServer();
+                stoppedBrokers.push(second);
+                awaitBrokerCount(topic.session, 1);
+
+                // Like a new process, another client has no cached metadata.
+                KafkaCluster laterCluster = KafkaCluster.builder(first.getAddress())
+                        .setProperty("client.id", "later")
+                        .build();
+                try (var later = new PartitionAddition(laterCluster, "growing", 2)) {
+                    assertThatThrownBy(() -> later.addPartitions(() -> fail("The producers must not be paused")))
+                            .isInstanceOf(ConnectorException.class)
+                            .hasMessageContaining("min.insync.replicas=2");
+                }
+            } finally {
+                stoppedBrokers.forEach(TestBroker::startServer);
+            }
+        }
+    }
+
+    private static void awaitBrokerCount(AdminSession session, int brokerCount) {
+        while (session.sendRequest(admin -> admin.describeCluster().nodes()).size() != brokerCount) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
         }
     }
 

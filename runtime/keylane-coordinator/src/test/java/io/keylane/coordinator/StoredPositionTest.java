@@ -2,15 +2,22 @@ package io.keylane.coordinator;
 
 import static io.keylane.coordinator.ScriptedWorker.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionBoundary;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.leader.checkpoint.PinLeases;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.protocol.DeclaredSource.PartitionRange;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import io.keylane.protocol.message.EditMessage.EditStatus;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.testsupport.KnownIssue;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +157,31 @@ final class StoredPositionTest {
 
         assertThat(startVersion(addSource(nextIdentity, 1)).assignment.skippedRecords())
                 .hasSize(nextIdentity.equals("topic") ? 1 : 0);
+    }
+
+    @KnownIssue(
+            "Savepoints and exports omit the skips, so a backfill after a restore or import applies the skipped records.")
+    @Test
+    void failsToKeepSkipInRestore() {
+        startVersion(worker -> {});
+        skipRecord(SOURCE, 1_000_000);
+        PinnedCheckpoint pin = PinLeases.describeCheckpoint(cluster.getJob());
+        var plan = new ImportPlan(
+                "restored",
+                pin.keyGroupWatermarks().length,
+                pin.positions(),
+                pin.catalog(),
+                true,
+                pin.eventTime(),
+                pin.formerPartitionCounts(),
+                0);
+        assertThat(cluster.runImport(plan, pin.keyGroupWatermarks()).status()).isEqualTo(EditStatus.FINISHED);
+
+        List<SkippedRecord> skippedRecords =
+                startVersion(worker -> {}).assignment.skippedRecords();
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(skippedRecords).hasSize(1));
     }
 
     private void skipRecord(String source, long offset) {
