@@ -5,7 +5,7 @@
 **Cause.** Existing operators keep the watermark of the end of input. Only imports checked that, and they recognized only windows.
 
 **Fix.** `KeyedFunction.dropsLateRecords` declares it. `OperatorConnections.findLateSource` refuses a version in which a source with unread input reaches such an operator: at a worker's admission, in `cluster upgrade` and in a restore.
-The import's check uses the same declaration. The refusal names `state lower-watermark`. Continuing is no option, since the end of input has fired all windows.
+The import's check uses the same declaration. The refusal names an import with `--lower-watermark`. Continuing is no option, since the end of input has fired all windows.
 
 **What remains.** Only workers know raised end offsets and further files, so the commands accept them, and the workers are refused afterwards.
 

@@ -76,7 +76,7 @@ final class StoredPositionTest {
                                 Map.of(SOURCE, List.of(new PartitionRange(0, new OffsetRange(0, OffsetRange.NO_END))))
                         : addSource("topic", 1)));
 
-        assertThat(next.refusal).contains("operator='window'", "state lower-watermark");
+        assertThat(next.refusal).contains("operator='window'", "import it with --lower-watermark");
     }
 
     @Test

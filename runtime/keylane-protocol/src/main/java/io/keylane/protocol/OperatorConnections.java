@@ -60,8 +60,8 @@ public final class OperatorConnections {
                         && !StateSchema.isBackfillSource(declaredSchemas, source.name())
                         && source.hasUnreadInput(watermarks.positions())) {
                     return ("source='%s' has further input, but operator='%s' has reached the end of input, and would drop all of it"
-                                    + " as late. Give that operator a new name, or first run \"keylane state lower-watermark\", after which"
-                                    + " windows that have fired can fire again")
+                                    + " as late. Give that operator a new name, or export the state and import it with --lower-watermark"
+                                    + " for this version, after which windows that have fired can fire again")
                             .formatted(source.name(), operator);
                 }
             }

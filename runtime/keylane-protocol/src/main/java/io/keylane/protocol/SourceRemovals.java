@@ -1,6 +1,9 @@
 package io.keylane.protocol;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The rule of upgrades, restores and imports: each stored position continues, unless the removal of its source is confirmed. */
@@ -48,6 +51,26 @@ public final class SourceRemovals {
                         && !declaredSchemas.contains(StateSchema.confirmRemoval(position.source())))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns whether a version confirms that the input of {@code foundPositions} takes the name of the removed {@code source}. */
+    public static boolean isNameReused(
+            String source,
+            Collection<SourcePosition> storedPositions,
+            Collection<SourcePosition> foundPositions,
+            List<StateSchema> declaredSchemas) {
+        Set<String> identities = foundPositions.stream()
+                .filter(position -> position.source().equals(source))
+                .map(SourcePosition::identity)
+                .collect(Collectors.toSet());
+        List<SourcePosition> stored = storedPositions.stream()
+                .filter(position -> position.source().equals(source))
+                .toList();
+        return declaredSchemas.contains(StateSchema.confirmRemoval(source))
+                && !identities.isEmpty()
+                && !identities.contains("")
+                && stored.stream().anyMatch(SourcePosition::isRemoved)
+                && stored.stream().noneMatch(position -> identities.contains(position.identity()));
     }
 
     public static String describeRename(SourcePosition stored, SourcePosition added) {

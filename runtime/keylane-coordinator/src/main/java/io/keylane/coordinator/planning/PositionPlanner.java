@@ -9,7 +9,6 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.SourceRemovals;
-import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -130,14 +129,8 @@ public final class PositionPlanner {
                         SourcePosition start = current.get(position.partition());
                         return start == null || !start.identity().equals(position.identity());
                     });
-        } else if (current.isEmpty() || !worker.schemas().contains(StateSchema.confirmRemoval(source))) {
-            return false;
         }
-        Set<String> identities =
-                current.values().stream().map(SourcePosition::identity).collect(Collectors.toSet());
-        return isRemoved(source)
-                && !identities.contains("")
-                && partitions.values().stream().noneMatch(position -> identities.contains(position.identity()));
+        return SourceRemovals.isNameReused(source, job.listCheckpointedPositions(), current.values(), worker.schemas());
     }
 
     private boolean isUncheckpointed(String source) {

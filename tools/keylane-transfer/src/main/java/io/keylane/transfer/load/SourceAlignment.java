@@ -29,6 +29,14 @@ final class SourceAlignment {
         discovered.forEach(position -> found.put(describePartition(position), position));
         boolean isFromCheckpoint = !imported.isEmpty()
                 && imported.stream().noneMatch(position -> position.identity().isEmpty());
+        // Such a source stays removed, and the job's first attempt starts it anew.
+        Set<String> reusedNames = discovered.stream()
+                .map(SourcePosition::source)
+                .distinct()
+                .filter(source ->
+                        isFromCheckpoint && SourceRemovals.isNameReused(source, imported, discovered, declaredSchemas))
+                .collect(Collectors.toSet());
+        found.values().removeIf(position -> reusedNames.contains(position.source()));
         Set<String> sources =
                 found.values().stream().map(SourcePosition::source).collect(Collectors.toSet());
         List<SourcePosition> missing = imported.stream()

@@ -50,6 +50,22 @@ class SourceAlignmentTest {
     }
 
     @Test
+    void acceptsOtherInputOnlyForRemovedSourceWithConfirmation() {
+        List<SourcePosition> active = parsePositions("a0x b0y b1y", 7);
+        List<SourcePosition> removed = active.stream()
+                .map(position -> position.withRemoval(position.source().equals("b")))
+                .toList();
+        List<SourcePosition> discovered = parsePositions("a0x b0z", 0);
+        List<StateSchema> confirmation = List.of(StateSchema.confirmRemoval("b"));
+
+        assertThat(SourceAlignment.alignPositions(removed, discovered, StateCatalog.EMPTY, confirmation))
+                .isEqualTo(removed);
+        assertThatThrownBy(() -> alignPositions(removed, discovered)).hasMessageContaining("belongs to identity='y'");
+        assertThatThrownBy(() -> SourceAlignment.alignPositions(active, discovered, StateCatalog.EMPTY, confirmation))
+                .hasMessageContaining("belongs to identity='y'");
+    }
+
+    @Test
     void refusesEndedPartitionOnlyWithoutIdentity() {
         List<SourcePosition> discovered = parsePositions("a0x", 0);
         var ended = new SourcePosition("a", 0, "x", 7, Timer.END_OF_INPUT_MILLIS);
