@@ -1,6 +1,6 @@
 # commits-1: a backup with the list of checkpoints could not be restored
 
-**Found by** a model's independent test of the fix of [trace-3](listed-11-commit-without-backup.md). Release 0.4.0 does not have it, since its backups lack the list.
+**Found by** a model's independent test of the fix of [trace-3](listed-11-commit-without-backup.md). Release 0.4.0, whose backups lack the list, resumes in the same run.
 
 **Symptom.** A job with 101 sources of one partition, whose names had about 220 bytes, completed 1,015 checkpoints. Then all three coordinators lost their directories.
 The job stayed `STARTING`, and the leader logged `Dropping a command of 22256334 bytes` each second. Before that loss, from a backup of 17 MB on, the coordinators held 13 elections in 14 s on an overloaded machine.
