@@ -69,6 +69,8 @@ record ManifestEnvelope(
                     : exception.getLocation().getLineNr();
             throw new StartupException(
                     "%s:%d: %s".formatted(file, lineNumber, exception.getOriginalMessage()), exception);
+        } catch (CharConversionException exception) {
+            throw new StartupException("%s is damaged: %s".formatted(file, exception.getMessage()), exception);
         }
     }
 

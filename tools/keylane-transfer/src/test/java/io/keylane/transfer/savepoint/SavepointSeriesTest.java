@@ -8,6 +8,7 @@ import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -91,6 +92,20 @@ class SavepointSeriesTest {
 
         assertThat(listExpired(addSavepoint(NOW, SHARED_RUN), 2)).isEmpty();
         assertThat(listExpired(addSavepoint(NOW, SHARED_RUN), 2)).containsExactly(damaged, getPath(first));
+    }
+
+    /** Jackson takes leading zeros for UTF-32, and reports the following text as an I/O error. */
+    @Test
+    void continuesAfterManifestWhoseFirstSectorIsZeroed() throws IOException {
+        Round first = addSavepoint(NOW, SHARED_RUN);
+        Path damaged = getPath(addSavepoint(NOW, SHARED_RUN));
+        Files.write(damaged.resolve(SavepointManifest.FILE_NAME), new byte[512], StandardOpenOption.WRITE);
+
+        Round next = addSavepoint(NOW, SHARED_RUN);
+
+        assertThat(next.base()).hasToString(first.storage().toString());
+        assertThat(listExpired(next, 2)).isEmpty();
+        assertThat(listExpired(next, 1)).containsExactly(damaged, getPath(first));
     }
 
     @Test
