@@ -8,6 +8,6 @@
 
 **Test.** `BucketUpdateTest.referencesNoRunOfBaseBeforeIncrementIsRegistered` and `keepsRunsOfBaseForInterruptedIncrementOnlyIfItNeedsThem`, `RunFileTest.sharesBaseFileOnlyByLinksOfCommand`.
 
-**Remains (read, not run).** A savepoint that was interrupted before a purge, repeated after it and interrupted again keeps the first attempt's runs under the later checkpoint. `status` then does not wait for it; a waiting erasure names it.
+**Remains in object storage**; [directories are fixed](operator-6-failed-round-fills-backup-disk.md). A savepoint that was interrupted before a purge, repeated after it and interrupted again keeps the first attempt's runs under the later checkpoint. `status` then does not wait for it; a waiting erasure names it.
 
 **Cost.** An increment lists each replica's runs once more.

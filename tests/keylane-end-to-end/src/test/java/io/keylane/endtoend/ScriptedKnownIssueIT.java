@@ -51,7 +51,6 @@ class ScriptedKnownIssueIT {
             elastic-9, elastic/lookup_names_declined_checkpoint.py
             cases-9, cases/parquet_ordinary_files.py
             cases-11, cases/row_class_refused.py
-            operator-6, operator/full_backup_disk_blocks_schedule.py
             inputs-7, inputs/boundary_topic_lacks_replicas.py
             inputs-8, inputs/empty_file_disables_drift.py
             """)

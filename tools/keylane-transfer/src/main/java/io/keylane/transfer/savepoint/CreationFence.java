@@ -1,5 +1,7 @@
 package io.keylane.transfer.savepoint;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.keylane.node.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -24,7 +26,7 @@ final class CreationFence {
     /** Returns the key of the last command that began the savepoint, or null. */
     static @Nullable String readWrappedKey(Path directory) throws IOException {
         try {
-            return Files.readString(directory.resolve(KEY_FILE_NAME));
+            return Files.readString(directory.resolve(KEY_FILE_NAME), ISO_8859_1);
         } catch (NoSuchFileException unencrypted) {
             return null;
         }
@@ -35,7 +37,8 @@ final class CreationFence {
         String wrappedKey = key.wrappedKey();
         if (wrappedKey == null) {
             Files.deleteIfExists(directory.resolve(KEY_FILE_NAME));
-        } else {
+        } else if (!wrappedKey.equals(readWrappedKey(directory))) {
+            // An equal key needs no write, which would fail on a disk that outdated runs have filled.
             PrivateFiles.writeFile(directory.resolve(KEY_FILE_NAME), wrappedKey);
         }
         try (DirectoryStream<Path> files =

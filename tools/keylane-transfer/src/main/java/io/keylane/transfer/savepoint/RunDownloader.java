@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies runs from the storage nodes to a directory. It skips those that the directory has intact, such as the links of {@link BaseRuns}. */
@@ -44,6 +45,17 @@ final class RunDownloader implements RunTransfer {
     @Override
     public int getStreamCount(int nodeCount) {
         return Math.min(MAX_STREAM_COUNT, STREAMS_PER_NODE * nodeCount);
+    }
+
+    @Override
+    public void deleteOutdatedRuns(RunLister pinnedRuns) throws IOException {
+        if (RunFile.listFiles(directory, file -> true).isEmpty()) {
+            return;
+        }
+        Set<Long> runIds = pinnedRuns.listRunIds();
+        Predicate<Path> isOutdated = file -> !runIds.contains(RunFile.parseRunId(file));
+        unsyncedFiles.keySet().removeIf(isOutdated);
+        RunFile.deleteFiles(directory, isOutdated);
     }
 
     @Override

@@ -1,14 +1,19 @@
 package io.keylane.transfer.savepoint;
 
 import com.github.luben.zstd.util.ZstdVersion;
+import io.keylane.node.PrivateFiles;
 import io.keylane.storage.savepoint.RunCodec;
 import io.keylane.storage.savepoint.SavedRunReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The file of one run in a savepoint's directory, in the format of {@link RunCodec}. One that a {@link RunFileWriter} has not finished has a suffix. */
 final class RunFile {
@@ -59,6 +64,26 @@ final class RunFile {
 
     static boolean isRunName(String name) {
         return NAME_PATTERN.matcher(name).matches();
+    }
+
+    /** Returns the finished and partial run files in {@code directory} that {@code filter} accepts. */
+    static List<Path> listFiles(Path directory, Predicate<Path> filter) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(RunFile::isRunFile).filter(filter).toList();
+        }
+    }
+
+    /** Durably deletes the result of {@link #listFiles}. */
+    static void deleteFiles(Path directory, Predicate<Path> filter) throws IOException {
+        List<Path> files;
+        // An assistant may rename a file between the listing and the deletion.
+        do {
+            files = listFiles(directory, filter);
+            for (Path file : files) {
+                Files.deleteIfExists(file);
+            }
+        } while (!files.isEmpty());
+        PrivateFiles.forcePath(directory);
     }
 
     /** Returns a reader of {@code file} as the disk has it. */

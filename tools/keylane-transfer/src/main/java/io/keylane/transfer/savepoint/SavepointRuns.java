@@ -1,11 +1,9 @@
 package io.keylane.transfer.savepoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,17 +111,6 @@ public record SavepointRuns(
     /** Deletes the run files in {@code directory} that are not among these. */
     void deleteOtherFiles(Path directory) throws IOException {
         Set<Path> keptFiles = listFiles(directory).keySet();
-        List<Path> otherFiles;
-        // An assistant may rename a file between the listing and the deletion.
-        do {
-            try (Stream<Path> files = Files.list(directory)) {
-                otherFiles = files.filter(file -> RunFile.isRunFile(file) && !keptFiles.contains(file))
-                        .toList();
-            }
-            for (Path file : otherFiles) {
-                Files.deleteIfExists(file);
-            }
-        } while (!otherFiles.isEmpty());
-        PrivateFiles.forcePath(directory);
+        RunFile.deleteFiles(directory, file -> !keptFiles.contains(file));
     }
 }

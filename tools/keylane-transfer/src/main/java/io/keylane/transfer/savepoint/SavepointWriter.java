@@ -96,10 +96,6 @@ public final class SavepointWriter {
                 ? null
                 : PortableOffsets.computeFingerprints(
                         portableGraph, pin.positions(), pin.catalog(), pin.formerPartitionCounts());
-        // Before the first run, because an interrupted savepoint holds state too.
-        new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
-        requireNoNewErasure(pin.checkpoint());
-        long creationEpochMillis = System.currentTimeMillis();
         var plan = new TransferPlan(
                 false,
                 pin.jobId(),
@@ -111,7 +107,19 @@ public final class SavepointWriter {
                 RunFile.COMPRESSOR_VERSION,
                 pin.eventTime().getComparisonLimit(),
                 0);
-        SavepointRuns runs = copyShards(plan, creation.transfer()).toSavepointRuns(creation.key());
+        var copier = new ShardCopier(
+                client.getAccess(),
+                plan,
+                base == null ? SavepointRuns.NONE : base.runs(),
+                creation.transfer(),
+                copiedBytes);
+        creation.transfer().deleteOutdatedRuns(copier::listPinnedRunIds);
+        // Before the first run, because an interrupted savepoint holds state too.
+        new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
+        requireNoNewErasure(pin.checkpoint());
+        long creationEpochMillis = System.currentTimeMillis();
+        creation.transfer().shareBaseRuns(copier.listReusableRunIds());
+        SavepointRuns runs = copyShards(plan, copier).toSavepointRuns(creation.key());
         return new SavepointManifest(
                 jobName,
                 pin.jobInstanceId(),
@@ -156,10 +164,7 @@ public final class SavepointWriter {
                 .collect(Collectors.toSet());
     }
 
-    private DownloadedShards copyShards(TransferPlan plan, RunTransfer transfer) throws IOException {
-        var copier = new ShardCopier(
-                client.getAccess(), plan, base == null ? SavepointRuns.NONE : base.runs(), transfer, copiedBytes);
-        transfer.shareBaseRuns(copier.listReusableRunIds());
+    private DownloadedShards copyShards(TransferPlan plan, ShardCopier copier) throws IOException {
         if (workDirectory == null) {
             return copier.downloadShards(shard -> true);
         }

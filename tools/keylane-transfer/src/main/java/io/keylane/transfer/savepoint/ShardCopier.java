@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Saves the shards of a pinned checkpoint from all storage nodes at once, each from a replica that another one confirms. */
@@ -69,16 +70,32 @@ final class ShardCopier implements SharedDownload.Downloader {
 
     /** Returns the runs of the base that a replica has at the pinned checkpoint. */
     Set<Long> listReusableRunIds() throws IOException {
+        return baseRuns.shards().isEmpty()
+                ? Set.of()
+                : baseRuns.listRuns().stream()
+                        .map(SavedRun::parseId)
+                        .filter(listPinnedRunIds()::contains)
+                        .collect(Collectors.toSet());
+    }
+
+    /** Returns the runs that any replica has at the pinned checkpoint. It fails unless a replica of each shard answers. */
+    Set<Long> listPinnedRunIds() throws IOException {
         Set<Long> runIds = ConcurrentHashMap.newKeySet();
-        if (!baseRuns.shards().isEmpty()) {
-            runForEachShard((connection, shard) -> openReplicas(connection, shard, byteCount -> {}).stream()
+        runForEachShard((connection, shard) -> {
+            List<PinnedReplica.RunListing> listings = openReplicas(connection, shard, byteCount -> {}).stream()
                     .flatMap(replica -> replica.listRuns().stream())
-                    .flatMap(listing -> listing.runs().stream())
-                    .map(RunSummary::runId)
-                    .filter(baseRuns.listRunIds(shard)::contains)
-                    .forEach(runIds::add));
-        }
+                    .toList();
+            if (listings.isEmpty()) {
+                throw createUnservedShardFailure(shard);
+            }
+            listings.forEach(listing -> listing.runs().forEach(run -> runIds.add(run.runId())));
+        });
         return runIds;
+    }
+
+    private ClusterUnavailableException createUnservedShardFailure(int shard) {
+        return new ClusterUnavailableException(
+                "No storage node served shard=%d of checkpoint %s".formatted(shard, plan.checkpoint()));
     }
 
     @Override
@@ -174,8 +191,7 @@ final class ShardCopier implements SharedDownload.Downloader {
         if (uploadFailure != null) {
             throw uploadFailure;
         }
-        throw new ClusterUnavailableException(
-                "No storage node served shard=%d of checkpoint %s".formatted(shard, plan.checkpoint()));
+        throw createUnservedShardFailure(shard);
     }
 
     private boolean tryCopyShard(PinnedReplica replica, AtomicLong shardBytes) throws IOException {

@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +53,62 @@ class SavepointDirectoryTest {
         }
 
         assertThat(TestSavepoints.restoreKeys(repeated)).containsExactly("key");
+    }
+
+    @Test
+    void deletesOnlyOutdatedRunsOfEarlierAttemptBeforeItCopies() throws IOException {
+        Path path = directory.resolve("savepoint");
+        var storage = new SavepointDirectory(path, SavepointAccess.LOCAL);
+        long runId = RUN.summary().runId();
+        List<Path> partialFiles = new ArrayList<>();
+        try (SavepointUpdate.Creation creation = storage.beginCreation(null)) {
+            TestSavepoints.saveRuns(
+                    storage, creation, TestSavepoints.INSTANCE_ID, 1, List.of(RUN, TestSavepoints.createRun("erased")));
+            for (long partialRunId : List.of(runId + 1, runId + 2)) {
+                partialFiles.add(Files.createFile(
+                        RunFile.createPartialPath(RunFile.getPath(path, 0, partialRunId), DataKey.NONE)));
+            }
+        }
+
+        try (SavepointUpdate.Creation repeated = storage.beginCreation(null)) {
+            repeated.transfer().deleteOutdatedRuns(() -> Set.of(runId, runId + 1));
+        }
+
+        assertThat(RunFile.listFiles(path, file -> true))
+                .containsExactlyInAnyOrder(RunFile.getPath(path, 0, runId), partialFiles.get(0));
+    }
+
+    /** The first pin has failed before the small run was synced and renamed. */
+    @Test
+    void completesSavepointAfterUnsyncedRunOfEarlierPinIsDeleted() throws IOException {
+        var storage = new SavepointDirectory(directory.resolve("savepoint"), SavepointAccess.LOCAL);
+        TestRun outdatedRun = TestSavepoints.createRun("outdated");
+        try (SavepointUpdate.Creation creation = storage.beginCreation(null)) {
+            creation.transfer()
+                    .saveRun(
+                            new TestSavepoints.TestReplica(outdatedRun, storage.access.objectStore()),
+                            outdatedRun.summary());
+
+            creation.update()
+                    .commitManifest(
+                            TestSavepoints.saveRuns(storage, creation, TestSavepoints.INSTANCE_ID, 2, List.of(RUN)));
+        }
+
+        assertThat(TestSavepoints.restoreKeys(storage)).containsExactly("key");
+    }
+
+    /** A new file needs a free block, which the disk has only after the outdated runs are deleted. */
+    @Test
+    void keepsKeyFileOfEarlierAttemptWithSameKey() throws IOException {
+        var storage = new SavepointDirectory(
+                directory.resolve("savepoint"), TestSavepoints.createEncryptedAccess(directory, 1));
+        Path keyFile = storage.getPath().resolve(CreationFence.KEY_FILE_NAME);
+        storage.beginCreation(null).close();
+        String fileId = PrivateFiles.readFileId(keyFile);
+
+        storage.beginCreation(null).close();
+
+        assertThat(PrivateFiles.readFileId(keyFile)).isEqualTo(fileId);
     }
 
     @Test

@@ -179,8 +179,9 @@ public final class TestSavepoints {
             long epoch,
             List<TestRun> runs)
             throws IOException {
-        creation.transfer()
-                .shareBaseRuns(runs.stream().map(run -> run.summary.runId()).collect(Collectors.toSet()));
+        Set<Long> runIds = runs.stream().map(run -> run.summary.runId()).collect(Collectors.toSet());
+        creation.transfer().deleteOutdatedRuns(() -> runIds);
+        creation.transfer().shareBaseRuns(runIds);
         creation.transfer().beginShards();
         List<SavedRun> savedRuns = new ArrayList<>();
         for (TestRun run : runs) {

@@ -1,0 +1,17 @@
+# The runs of a failed round kept the backup disk full
+
+**Found by** a model's independent test of the operator's tools (operator-6). Another file made one round fail. After its deletion, each round still failed with "No space left on device".
+
+**Cause.** A savepoint deleted the runs of its earlier attempts only after its manifest, also those that the storage nodes had replaced.
+
+**Fix.** In a directory, a command deletes the run files that no replica has at its pinned checkpoint, before it registers that checkpoint and copies anything.
+So erased runs of an earlier attempt no longer stay under a later checkpoint either, which remained of [erasure-4](erasure-4-failed-increment-keeps-erased-runs.md).
+An unchanged `wrapped-key` is not written again, since that needs a free block.
+
+**Test.** `SavepointDirectoryTest.deletesOnlyOutdatedRunsOfEarlierAttemptBeforeItCopies`, `completesSavepointAfterUnsyncedRunOfEarlierPinIsDeleted` and `keepsKeyFileOfEarlierAttemptWithSameKey`; `tests/repro/operator/full_backup_disk_blocks_schedule.py`.
+
+**Remains.** In object storage, such runs stay until the manifest or `savepoint delete`; see `BucketRaceTest.failsToDeleteOutdatedRunOfEarlierAttemptBeforeManifest`.
+No lock there tells an interrupted command from a running one. By reasoning, overlapping rounds that deleted each other's references would never complete; that was not built.
+
+**Cost.** A repeated command lists each replica's runs once more, and deletes the copied runs that only an unreachable replica has.
+An increment or a repeated command now pins again before it copies anything if no replica of one shard answers.
