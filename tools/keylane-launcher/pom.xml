@@ -38,5 +38,9 @@
       <artifactId>keylane-json</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

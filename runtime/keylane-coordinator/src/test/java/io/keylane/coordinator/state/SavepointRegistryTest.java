@@ -1,11 +1,13 @@
 package io.keylane.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,16 @@ final class SavepointRegistryTest {
     @Test
     void listsNoFurtherSavepointOfLiveJobForItsShadow() {
         assertThat(registry.listErasedLocations("second", name -> LIVE_JOB)).containsExactly(restoredTuesday);
+    }
+
+    @KnownIssue("operator-3: only the restored savepoint's location links a job to its former name.")
+    @Test
+    void failsToListSavepointOfFormerNameAfterRestoredOneIsDeleted() {
+        List<SavepointLocation> locations = new SavepointRegistry(3, List.of(monday))
+                .listErasedLocations("second", name -> name.equals("second") ? LIVE_JOB : null);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(locations).contains(monday));
     }
 
     private static SavepointLocation createLocation(String jobName, String path, String instanceId) {

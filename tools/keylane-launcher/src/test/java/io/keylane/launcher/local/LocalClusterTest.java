@@ -1,6 +1,7 @@
 package io.keylane.launcher.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +11,7 @@ import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.LoopbackPorts;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.admin.AdminJson;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -138,6 +140,19 @@ class LocalClusterTest {
         copyCluster(new ClusterDirectory(Files.move(cluster.getRoot(), parent.resolve("original"))), cluster.getRoot());
 
         assertThat(cluster.mayBeOtherPath(writer)).isTrue();
+    }
+
+    @KnownIssue("listed-19: a registration of release 0.4.0 has only the path.")
+    @Test
+    void failsToAttributeSavepointOfEarlierReleaseToOriginalWhenCopyTakesItsPath(@TempDir Path parent)
+            throws IOException {
+        ClusterDirectory cluster = copyCluster(directory, parent.resolve("cluster"));
+        String writer = cluster.getSecurityDirectory().toFile().getCanonicalPath();
+
+        copyCluster(new ClusterDirectory(Files.move(cluster.getRoot(), parent.resolve("original"))), cluster.getRoot());
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(cluster.mayBeOtherPath(writer)).isTrue());
     }
 
     @Test

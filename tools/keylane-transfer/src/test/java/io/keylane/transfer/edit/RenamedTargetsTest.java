@@ -1,10 +1,12 @@
 package io.keylane.transfer.edit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.JobGraph;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.savepoint.TestSavepoints;
 import io.keylane.transfer.state.ErasureRequest;
 import java.util.List;
@@ -45,6 +47,18 @@ class RenamedTargetsTest {
                 .isEmpty();
         assertThat(RenamedTargets.listCandidates(REQUEST, REQUEST.deletions().jobInstanceId(), createCatalog("former")))
                 .isEmpty();
+    }
+
+    /** An import has renamed "counts" to "renamed", and the job has given the former name to another operator. */
+    @KnownIssue("erasure-5: nothing records that an import has renamed an operator.")
+    @Test
+    void failsToNameRenamedOperatorWhoseFormerNameIsDeclaredAgain() {
+        var request = new ErasureRequest("id", REQUEST.graph(), "renamed", List.of(), REQUEST.keySerializer());
+
+        List<String> candidates = RenamedTargets.listCandidates(request, "earlier", createCatalog("counts"));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(candidates).containsExactly("counts"));
     }
 
     private static StateCatalog createCatalog(String... operators) {

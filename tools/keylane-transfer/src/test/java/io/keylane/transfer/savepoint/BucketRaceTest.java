@@ -1,10 +1,13 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.storage.object.ObjectName;
 import io.keylane.storage.object.ObjectStoreException;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
 import java.io.IOException;
 import java.time.Duration;
@@ -108,6 +111,95 @@ class BucketRaceTest {
 
         assertThatThrownBy(() -> TestSavepoints.createSavepoint(overtaken, null, RUN))
                 .hasMessageEndingWith("is missing");
+    }
+
+    @KnownIssue("backups-remaining: no conditional request depends on another object, so none can fence this manifest.")
+    @Test
+    void failsToRejectManifestThatArrivesAfterDeletion() throws IOException {
+        SavepointStorage unanswered = interceptFirstWrite(SavepointManifest.FILE_NAME, this::delayAndFailWrite);
+        assertThatThrownBy(() -> TestSavepoints.createSavepoint(unanswered, null, RUN))
+                .isInstanceOf(ObjectStoreException.class);
+
+        savepoint.deleteSavepoint();
+        delayedWrites.forEach(Runnable::run);
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(store.objects).isEmpty());
+    }
+
+    @KnownIssue("backups-remaining: without conditional deletions, nothing ties a request to one manifest.")
+    @Test
+    void failsToKeepLaterSavepointWhenUnconditionalDeletionIsRepeated() throws IOException {
+        TestSavepoints.createSavepoint(savepoint, null, RUN);
+        new MemoryObjectStore(store.objects) {
+            @Override
+            public void deleteVersion(ObjectName name, String expectedVersion) throws IOException {
+                delayedWrites.add(() -> objects.remove(name));
+                deleteObject(name);
+            }
+        }.openStorage("job/monday").deleteSavepoint();
+
+        TestSavepoints.createSavepoint(savepoint, null, RUN);
+        delayedWrites.forEach(Runnable::run);
+
+        assertRestoreFails("is not a complete savepoint");
+    }
+
+    @KnownIssue("backups-remaining: repeated writes look like an interrupted command, whose runs a creation shares.")
+    @Test
+    void failsToKeepLaterSavepointWhenWritesAndDeletionOfRunAreRepeated() throws IOException {
+        WriteHandler repeater = write -> {
+            delayedWrites.add(write);
+            write.run();
+        };
+        TestSavepoints.createSavepoint(
+                wrapStore(wrapStore(store, "keylane-references-", repeater), ".run", repeater)
+                        .openStorage("job/monday"),
+                null,
+                RUN);
+        interceptFirstWrite(".run", repeater).deleteSavepoint();
+        assertThat(delayedWrites).hasSize(3);
+
+        delayedWrites.subList(0, 2).forEach(Runnable::run);
+        TestSavepoints.createSavepoint(savepoint, null, RUN);
+        delayedWrites.get(2).run();
+
+        assertRestoreFails(".run");
+    }
+
+    @KnownIssue("backups-remaining: a deletion of runs is safe only after its announcement is written.")
+    @Test
+    void failsToDeleteRunsFromBucketThatRefusesWrites() throws IOException {
+        TestSavepoints.createSavepoint(savepoint, null, RUN);
+        SavepointStorage full = interceptFirstWrite("keylane-deletion-", write -> {
+            throw new ObjectStoreException("QuotaExceeded");
+        });
+
+        assertThatThrownBy(full::deleteSavepoint).hasMessage("QuotaExceeded");
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(store.objects).isEmpty());
+    }
+
+    @KnownIssue("operator-6, erasure-4: the references of an earlier attempt may be those of a running command.")
+    @Test
+    void failsToDeleteOutdatedRunOfEarlierAttemptBeforeManifest() throws IOException {
+        for (TestRun run : List.of(RUN, TestSavepoints.createRun("kept"))) {
+            TestSavepoints.saveRuns(
+                    savepoint, savepoint.beginCreation(null), TestSavepoints.INSTANCE_ID, 1, List.of(run));
+        }
+
+        Set<String> objectNames =
+                ((SavepointBucket) savepoint).getPool().listObjects().keySet();
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(objectNames).hasSize(1));
+    }
+
+    private void assertRestoreFails(String messagePart) {
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThatCode(() -> TestSavepoints.restoreKeys(savepoint))
+                        .doesNotThrowAnyException())
+                .withMessageContaining(messagePart);
     }
 
     private void delayAndFailWrite(Runnable write) throws IOException {

@@ -1,6 +1,7 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.serialization.ByteWriter;
@@ -15,6 +16,7 @@ import io.keylane.storage.object.ObjectStore;
 import io.keylane.storage.object.ObjectStore.MultipartUpload;
 import io.keylane.storage.object.ObjectStoreAccess;
 import io.keylane.storage.object.ObjectStoreSettings;
+import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -167,6 +169,15 @@ class BucketUpdateTest {
                 .isFalse();
         assertThat(first.isOnHost("localhost:1")).isFalse();
         assertThat(first.isOnHost("Amazon S3")).isFalse();
+    }
+
+    @KnownIssue("erasure-11: S3 has no id of a server that a replica would not share.")
+    @Test
+    void failsToRecognizeOtherAddressOfSameServer() throws IOException {
+        boolean isSameServer = first.isOnHost(first.getHostName().replace("127.0.0.1", "[::1]"));
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(isSameServer).isTrue());
     }
 
     private void verifyOnlySavepoint(SavepointBucket storage) throws IOException {

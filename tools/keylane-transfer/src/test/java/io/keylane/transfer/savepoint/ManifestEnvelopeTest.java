@@ -1,18 +1,25 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.node.admin.AdminJson;
+import io.keylane.testsupport.KnownIssue;
 import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +63,30 @@ class ManifestEnvelopeTest {
         assertThatThrownBy(() -> SavepointEraser.eraseKeys(
                         storage, TestSavepoints.createErasure(List.of("key")), true, Duration.ZERO))
                 .hasMessageEndingWith("its signature does not match");
+    }
+
+    @KnownIssue("listed-17: manifests of release 0.4.0 have no signature, and an increment keeps their data key.")
+    @Test
+    void failsToRefuseEditedManifestWithWrappedKeyOfEarlierRelease() throws IOException, GeneralSecurityException {
+        DataKey dataKey =
+                storage.unwrapKey(SavepointManifest.readManifest(storage).findWrappedKey());
+        byte[] operatorKey = Base64.getDecoder().decode(Files.readString(directory.resolve("key-1")));
+        Cipher cipher = Cipher.getInstance("AESWrap");
+        cipher.init(Cipher.WRAP_MODE, new SecretKeySpec(operatorKey, "AES"));
+        String earlierWrappedKey =
+                Base64.getEncoder().encodeToString(cipher.wrap(new SecretKeySpec(dataKey.bytes(), "AES")));
+
+        editEnvelope(envelope -> {
+            envelope.withObject("/savepoint/runs")
+                    .put("wrapped_key", earlierWrappedKey)
+                    .putArray("shards")
+                    .addArray();
+            envelope.put("format_version", 4).remove(List.of("signature", "commit_id"));
+        });
+
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(catchThrowable(() -> SavepointManifest.readManifest(storage)))
+                        .isNotNull());
     }
 
     @Test
