@@ -51,7 +51,6 @@ class ScriptedKnownIssueIT {
             elastic-9, elastic/lookup_names_declined_checkpoint.py
             cases-9, cases/parquet_ordinary_files.py
             cases-11, cases/row_class_refused.py
-            inputs-7, inputs/boundary_topic_lacks_replicas.py
             inputs-8, inputs/empty_file_disables_drift.py
             """)
     void failsToKeepPromise(String bugId, String script, @TempDir Path directory) throws Exception {
