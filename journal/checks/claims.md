@@ -4,7 +4,7 @@ By a model that wrote none of them. It read their diffs, and ran local clusters 
 
 | Tried | Result |
 |---|---|
-| 2 exports and imports of a job with an ordering, a join, a pattern, sessions, panes and rolling state, with a backfill and 2 kills (104,220 records) | No false checksum error; the output equals the model's. |
+| 2 exports and imports of a job with an ordering, a join, a pattern, sessions, panes and rolling state, with a backfill and 2 kills (104,220 records); 1 more after the fix of claims-1 (38,940 records) | No false checksum error; the output equals the model's. |
 | Imports of a crashed job without sinks, with and without `pending_output_epochs` | Accepted |
 | Exports with appended or interleaved lines of a second state (twice each) | Accepted |
 | The same appended lines after a truncation (twice) | **claims-1**, fixed |
@@ -13,6 +13,7 @@ By a model that wrote none of them. It read their diffs, and ran local clusters 
 | Then its old savepoint, a new one after a reader took the files, the original again, and an import without 1 topic and 1 directory | Refused, continued, refused, continued |
 | 6 output topics and 3 workers: topics recreated under the running job and after a crash, a replaced sink, a second instance | Exact counts; the second instance is refused. |
 | An elastic crash with an older output directory: 2 exports, an import, a savepoint, a stop, then the right directory | The import is refused, and the savepoint waits. All 7,266 results appear once and in order, and both workers get tasks. |
+| The same with 2 tasks per worker, and an erasure instead of the import and savepoint | The erasure waits for the output (ended after 60 s). All 7,503 results appear once and in order. |
 
 ## Changed tests
 
@@ -23,6 +24,6 @@ By a model that wrote none of them. It read their diffs, and ran local clusters 
 ## Not tried
 
 - Races of two instances, several Kafka clusters, bind mounts, a resumed export directory, and the procedure for adding a destination.
-- An erasure or a skip while output is deferred, and deferred output for Kafka.
+- A skip while output is deferred, and deferred output for Kafka.
 - A worker looks up a discard in another cluster only for markers, not for claims. A new job, or a version with a new topic, may therefore be refused for the claim of a discarded import.
 - A discard reaches only the destinations of the version that the command loads.
