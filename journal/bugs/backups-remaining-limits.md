@@ -9,10 +9,6 @@
 | backups-remaining | The unanswered manifest write of a failed command arrives after `savepoint delete`, and leaves a manifest without runs. | `failsToRejectManifestThatArrivesAfterDeletion` |
 | backups-remaining | A bucket refuses all writes. `savepoint delete` removes the manifest, fails, and frees no run. Release 0.4.0 wrote nothing for a deletion. | `failsToDeleteRunsFromBucketThatRefusesWrites` |
 | operator-6, erasure-4 | An S3 savepoint is interrupted twice, and keeps the replaced or erased runs of the first attempt. | `failsToDeleteOutdatedRunOfEarlierAttemptBeforeManifest` |
-| erasure-5 | An import renames an operator, and the job gives the former name to another one. An erasure does not name the earlier savepoints. | `RenamedTargetsTest.failsToNameRenamedOperatorWhoseFormerNameIsDeclaredAgain` |
-| operator-3 | A job is restored under another name, and that savepoint is deleted. An erasure omits the other savepoints of the former name. | `SavepointRegistryTest.failsToListSavepointOfFormerNameAfterRestoredOneIsDeleted` |
 | listed-17 | The wrapped key of a manifest of 0.4.0 replaces that of a later increment, whose edited manifest then needs no signature. | `ManifestEnvelopeTest.failsToRefuseEditedManifestWithWrappedKeyOfEarlierRelease` |
-| listed-19 | A copy of a local cluster takes the original's path, and its erasure rewrites the savepoints that 0.4.0 has registered. | `LocalClusterTest.failsToAttributeSavepointOfEarlierReleaseToOriginalWhenCopyTakesItsPath` |
 | erasure-11 | A savepoint is deleted through another address of its S3 server, and stays listed. | `BucketUpdateTest.failsToRecognizeOtherAddressOfSameServer` |
 
-An untried fix for operator-3: before a command removes the last location that links two names, it registers another savepoint of that instance under the present name.

@@ -2,14 +2,19 @@
 
 **Found by** models' independent tests: after an import renamed an operator (erasure-5), and after a restore renamed the job (operator-3).
 
-**Cause.** A savepoint without the operator's name counted as having no entries. The list had only the savepoints of the job's present name and instance.
+**Cause.** A savepoint without the operator's name counted as having no entries. The list had only the savepoints of the job's present name and instance. Nothing recorded either renaming.
 
-**Fix.** `RenamedTargets` makes the erasure name a savepoint of an earlier instance that lacks a target and has an operator or map that the job lacks. The list includes the savepoints of each deleted job that lists one of the same instance. Those of a live job stay out, so that an erasure in a shadow job does not rewrite them.
+**Fix.** Each import or restore leaves an `InstanceLink` in the coordinators' state: the job's name, the instance whose state it has loaded, and the names that have changed. A savepoint that leaves the list leaves a link too, which covers the restores of 0.4.0.
+The list includes the savepoints of each deleted job that is linked to this one. Those of a live job stay out, so that an erasure in a shadow job does not rewrite them.
 
-**Test.** `RenamedTargetsTest`, `SavepointRegistryTest`.
+An export has checksums of the names of each operator and its maps, which survive a search and replace. `RenamedTargets` makes the erasure name a savepoint if an import between the two instances has renamed a target.
+It also does if the savepoint lacks a target, and either the import could not verify that name or the savepoint has a name that the job lacks.
 
-**Failed attempt.** The first version took a confirmed removal for a declared operator, and the script still failed.
+**Tests.** `RenamedTargetsTest`, `ExportOriginTest`, `SavepointRegistryTest`.
 
-**Remains.** Nothing records a renaming. Swapped operator names are not detected, and the link to a job's former name ends when the restored savepoint is deleted.
+**Failed attempts.** The first version took a confirmed removal for a declared operator, and the script still failed.
+The second inferred both renamings. It missed a former name that was declared again, and lost the link when the restored savepoint was deleted.
 
-**Cost.** Such a savepoint must be deleted or forgotten; no command erases under the former name.
+**Remains.** A swap leaves the same set of names. It is detected only for operators, and not in an export of 0.4.0 (`failsToNameOperatorsThatWereSwappedInExportOfEarlierRelease`).
+
+**Cost.** Such a savepoint must be deleted or forgotten; no command erases under the former name. A map that an import adds beside another one counts as possibly renamed. Links take about 100 bytes per import, and are never removed.

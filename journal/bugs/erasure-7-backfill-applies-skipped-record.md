@@ -6,8 +6,11 @@
 
 **Fix.** A replay gets the skips of its live source, renumbered if that is a `HybridSource`.
 
-**What remains.** Savepoints and exports do not include the skips, so a backfill after a restore or import applies the record. The expected failure `StoredPositionTest.failsToKeepSkipInRestore` shows the lost skip. A backfill's history is other input, and needs its own skip.
+Savepoints and exports omitted the skips, so a backfill after a restore or import still applied the record. Both now store each skip with the identity of its input, and the new job gets those whose input it reads.
 
-**Test.** `BackfillTest.omitsRecordThatLiveSourceHasSkipped`.
+**What remains.** A mirror has other offsets, so a restore on one drops the skips (`ExportOriginTest.failsToKeepSkipOnMirror`). A fingerprint per skip would make the restore read the mirror from the oldest skip on; that was not built.
+A backfill's history is other input, and needs its own skip.
 
-**Cost.** The record is counted as skipped in both sources.
+**Tests.** `BackfillTest.omitsRecordThatLiveSourceHasSkipped`, `StoredPositionTest.keepsSkipInRestore`, `ExportOriginTest`.
+
+**Cost.** The record is counted as skipped in both sources. The manifest and the header have a further field.

@@ -6,8 +6,9 @@
 
 **Fix.** It also has the inode and change time of `security/cluster.id`, which no copy can keep.
 
-**Test.** `LocalClusterTest.attributesSavepointToOriginalWhenCopyTakesItsPath`.
+A registration of 0.4.0 has only the path. It belongs to another cluster if that change time is later than the savepoint's creation.
+A restored savepoint of an unknown writer gets the id of the restoring cluster, so that a copy at that path does not take it for its own either.
 
-**Remains.** A registration of 0.4.0 or earlier has only the path, and is compared by it.
+**Tests.** The three `attributes...WhenCopyTakesItsPath` of `LocalClusterTest`.
 
 **Cost.** After `chmod` or `chown` of that file, or a move to another file system, earlier savepoints need `--savepoint`.

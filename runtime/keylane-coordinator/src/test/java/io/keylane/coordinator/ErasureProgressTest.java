@@ -8,14 +8,22 @@ import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.message.EditMessage.EditRequest;
+import io.keylane.protocol.message.EditMessage.EditStatus;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class ErasureProgressTest {
+    private static final ImportPlan IMPORT_PLAN =
+            new ImportPlan("restored", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of(), 0);
+
     private final ScriptedCluster cluster = new ScriptedCluster(3, 4, Duration.ofMinutes(10));
     private String jobName;
 
@@ -82,6 +90,49 @@ final class ErasureProgressTest {
 
         registerSavepoint(removed, false);
         cluster.runUntil(() -> listErasures().get(0).completionEpochMillis() != null, 5000);
+    }
+
+    @Test
+    void purgesJobThatWasRestoredFromSavepointWithErasedBytes() {
+        var restored = new SavepointLocation(jobName, "host", "/restored", "instance", new CheckpointId(1, 1));
+        var later = new SavepointLocation(jobName, "host", "/later", "instance", new CheckpointId(1, 9));
+        registerSavepoint(restored, true);
+        addErasure("erasure", 1);
+        cluster.runUntil(() -> listErasures().get(0).purgeEpochMillis() != null, 5000);
+        registerSavepoint(later, true);
+        ScriptedStorageNode slowNode = cluster.storageNodes.get(2);
+        slowNode.purgeWaitReason = "its store";
+
+        assertThat(cluster.runImport(IMPORT_PLAN, new long[4]).status()).isEqualTo(EditStatus.FINISHED);
+        registerSavepoint(restored, false);
+        cluster.runForMillis(3000);
+
+        assertThat(listErasures().get(0).completionEpochMillis()).isNull();
+        var request = slowNode.purgeRequests.get(slowNode.purgeRequests.size() - 1);
+        assertThat(request.jobId()).isEqualTo(cluster.getJob().jobId());
+        assertThat(request.shards()).containsExactly(0, 1, 2, 3);
+        slowNode.purgeWaitReason = "";
+        cluster.runUntil(() -> listErasures().get(0).completionEpochMillis() != null, 5000);
+    }
+
+    @Test
+    void waitsForUnfinishedRestoreAndPurgesItsFilesAfterDiscard() {
+        var restored = new SavepointLocation(jobName, "host", "/restored", "instance", new CheckpointId(1, 1));
+        registerSavepoint(restored, true);
+        addErasure("erasure", 1);
+        cluster.runUntil(() -> listErasures().get(0).purgeEpochMillis() != null, 5000);
+        cluster.simulation.startNode("tool").getTransport().setHandler((senderName, message) -> {});
+        cluster.getLeader().handleMessage("tool", new EditRequest(jobName, 1, IMPORT_PLAN, 0, 0, null, null, null));
+        cluster.runForMillis(1000);
+
+        registerSavepoint(restored, false);
+        cluster.runForMillis(3000);
+        assertThat(listErasures().get(0).waitReason()).isEqualTo("the end of a restore");
+
+        cluster.runUntil(cluster.getLeader().deleteJob(jobName, true)::isDone, 5000);
+        cluster.runUntil(() -> listErasures().get(0).completionEpochMillis() != null, 5000);
+        assertThat(cluster.storageNodes.get(2).purgeRequests)
+                .anyMatch(request -> Arrays.equals(request.deletedJobIds(), new int[] {2}));
     }
 
     private void registerSavepoint(SavepointLocation location, boolean isRegistered) {

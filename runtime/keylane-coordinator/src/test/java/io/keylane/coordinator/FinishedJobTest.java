@@ -60,7 +60,17 @@ final class FinishedJobTest {
         Arrays.fill(watermarks, Timer.END_OF_INPUT_MILLIS);
         cluster.runImport(
                 new ImportPlan(
-                        "instance", 16, List.of(ended), new StateCatalog(schemas), true, null, Map.of(), 0, schemas),
+                        "instance",
+                        16,
+                        List.of(ended),
+                        new StateCatalog(schemas),
+                        true,
+                        null,
+                        Map.of(),
+                        0,
+                        schemas,
+                        List.of(),
+                        null),
                 watermarks);
 
         List<ScriptedWorker> workers = cluster.startWorkers();

@@ -70,7 +70,17 @@ final class ImportedVersionTest {
 
     private EditDirective runImport(List<StateSchema> commandSchemas) {
         var plan = new ImportPlan(
-                "instance", 16, List.of(), new StateCatalog(SECOND), true, null, Map.of(), 0, commandSchemas);
+                "instance",
+                16,
+                List.of(),
+                new StateCatalog(SECOND),
+                true,
+                null,
+                Map.of(),
+                0,
+                commandSchemas,
+                List.of(),
+                null);
         return cluster.runImport(plan, new long[16]);
     }
 }

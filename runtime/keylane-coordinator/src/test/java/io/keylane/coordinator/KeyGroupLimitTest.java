@@ -38,7 +38,17 @@ final class KeyGroupLimitTest {
     @Test
     void refusesRestoreOfSuchJob() {
         var plan = new ImportPlan(
-                "instance", KEY_GROUP_COUNT, List.of(), StateCatalog.EMPTY, true, null, Map.of(), 0, List.of());
+                "instance",
+                KEY_GROUP_COUNT,
+                List.of(),
+                StateCatalog.EMPTY,
+                true,
+                null,
+                Map.of(),
+                0,
+                List.of(),
+                List.of(),
+                null);
 
         var directive = cluster.runImport(plan, new long[KEY_GROUP_COUNT]);
 

@@ -2,7 +2,6 @@ package io.keylane.coordinator;
 
 import static io.keylane.coordinator.ScriptedWorker.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.connector.OffsetRange;
 import io.keylane.api.connector.PartitionBoundary;
@@ -17,7 +16,6 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
-import io.keylane.testsupport.KnownIssue;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -159,10 +157,8 @@ final class StoredPositionTest {
                 .hasSize(nextIdentity.equals("topic") ? 1 : 0);
     }
 
-    @KnownIssue(
-            "Savepoints and exports omit the skips, so a backfill after a restore or import applies the skipped records.")
     @Test
-    void failsToKeepSkipInRestore() {
+    void keepsSkipInRestore() {
         startVersion(worker -> {});
         skipRecord(SOURCE, 1_000_000);
         PinnedCheckpoint pin = PinLeases.describeCheckpoint(cluster.getJob());
@@ -174,14 +170,16 @@ final class StoredPositionTest {
                 true,
                 pin.eventTime(),
                 pin.formerPartitionCounts(),
-                0);
+                0,
+                List.of(),
+                pin.skippedRecords(),
+                null);
         assertThat(cluster.runImport(plan, pin.keyGroupWatermarks()).status()).isEqualTo(EditStatus.FINISHED);
 
         List<SkippedRecord> skippedRecords =
                 startVersion(worker -> {}).assignment.skippedRecords();
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(skippedRecords).hasSize(1));
+        assertThat(skippedRecords).extracting(SkippedRecord::offset).containsExactly(1_000_000L);
     }
 
     private void skipRecord(String source, long offset) {

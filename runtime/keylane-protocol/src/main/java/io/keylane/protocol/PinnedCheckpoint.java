@@ -18,7 +18,8 @@ public record PinnedCheckpoint(
         Placement placement,
         long[] keyGroupWatermarks,
         EventTimeState eventTime,
-        Map<String, List<Integer>> formerPartitionCounts) {
+        Map<String, List<Integer>> formerPartitionCounts,
+        List<SkippedRecord> skippedRecords) {
     /** Returns the watermark at which the state of {@code operator} is expired. */
     public long getExpiryWatermark(String operator, int keyGroup) {
         return eventTime.getExpiryWatermark(operator, keyGroup, keyGroupWatermarks);

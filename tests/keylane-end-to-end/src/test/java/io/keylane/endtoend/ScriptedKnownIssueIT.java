@@ -24,8 +24,6 @@ class ScriptedKnownIssueIT {
             elastic-1, elastic/logged_records_misread.py
             elastic-3, elastic/replay_runs_other_version.py
             elastic-5, elastic/skip_confirms_applied_record.py
-            adoption-4, adoption/backfill_restores_erased_card.py
-            erasure-6, erasure/restore_revives_erased_bytes.py
             gateway-14, gateway/reader_opens_admin_ports.py
             gateway-13, gateway/transformed_argument_in_log.py
             listed-7, listed/invalid_history_row_stops_job.py

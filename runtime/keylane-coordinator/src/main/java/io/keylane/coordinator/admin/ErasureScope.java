@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostJobs describes each job that may be the named one, whose data a node has but which the log lacks
  * @param unrecordedJobIds the deleted jobs that nodes other than {@code holders} may have
  * @param hasPin whether a command has pinned a checkpoint of the job, as one that writes a savepoint has
+ * @param links those of all jobs
  */
 public record ErasureScope(
         int jobId,
@@ -20,7 +21,8 @@ public record ErasureScope(
         int[] deletedJobIds,
         List<String> lostJobs,
         List<Integer> unrecordedJobIds,
-        boolean hasPin) {
+        boolean hasPin,
+        List<InstanceLink> links) {
     /**
      * @param endpoint null if the leader has not heard from the node
      * @param isInPlacement whether the node follows the job's checkpoints

@@ -19,6 +19,9 @@ public record SavepointLocation(
         CheckpointId checkpoint,
         String directoryId,
         String securityDirectory) {
+    /** Starts a {@code securityDirectory} that is that of the command which restored the savepoint, because its writer is unknown. */
+    public static final String RESTORER_PREFIX = "restored:";
+
     /** Stands for the savepoints of any job that a lost log had listed, if no backup has restored its list. */
     public static final SavepointLocation UNLISTED = new SavepointLocation("", "", "", "", CheckpointId.INITIAL);
 

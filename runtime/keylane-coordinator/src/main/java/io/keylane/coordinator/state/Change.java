@@ -5,6 +5,7 @@ import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
@@ -324,6 +325,7 @@ public sealed interface Change {
      * @param highestReportedAttempt of the replaced job, on any node; it exceeds the log's if that has lost entries
      * @param replacedCheckpoint the checkpoint of the replaced job against which the import has checked its output
      * @param commandSchemas as in the import's plan
+     * @param origin null in the entries of releases before 0.5.0
      */
     record FinishImport(
             boolean replacesJob,
@@ -334,7 +336,9 @@ public sealed interface Change {
             Map<String, List<Integer>> formerPartitionCounts,
             int highestReportedAttempt,
             @Nullable CheckpointId replacedCheckpoint,
-            List<StateSchema> commandSchemas)
+            List<StateSchema> commandSchemas,
+            List<SkippedRecord> skippedRecords,
+            @Nullable ImportOrigin origin)
             implements Change {
         @Override
         public <R> R accept(Visitor<R> visitor) {
@@ -450,8 +454,16 @@ public sealed interface Change {
         }
     }
 
-    /** Changes the {@link SavepointRegistry}, whose revision its command expects. That command names no job. */
-    record RegisterSavepoint(SavepointLocation location, boolean isRegistered) implements Change {
+    /**
+     * Changes the {@link SavepointRegistry}, whose revision its command expects. That command names no job.
+     *
+     * @param keepsLinks whether each removed location leaves a link; false in the entries of releases before 0.5.0
+     */
+    record RegisterSavepoint(SavepointLocation location, boolean isRegistered, boolean keepsLinks) implements Change {
+        public RegisterSavepoint(SavepointLocation location, boolean isRegistered) {
+            this(location, isRegistered, true);
+        }
+
         @Override
         public <R> R accept(Visitor<R> visitor) {
             return visitor.visitRegisterSavepoint(this);

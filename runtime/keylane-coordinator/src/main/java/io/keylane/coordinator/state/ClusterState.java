@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.ClusterRecord.KnownJob;
 import io.keylane.coordinator.state.ClusterRecord.LogIdentity;
@@ -292,6 +293,9 @@ public final class ClusterState {
             retiredAttempts.merge(jobName, finish.highestReportedAttempt(), Math::max);
         }
         addJob(imported.finishImport(finish, getRetiredAttempt(jobName)), List.of());
+        if (finish.origin() != null) {
+            savepoints = savepoints.addLink(new InstanceLink(jobName, imported.instanceId(), finish.origin()));
+        }
         return true;
     }
 

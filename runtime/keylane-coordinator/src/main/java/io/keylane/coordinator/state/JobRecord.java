@@ -92,7 +92,7 @@ public record JobRecord(
                 decidedEpoch,
                 StoredLifecycle.encodeLifecycle(Lifecycle.Active.INITIAL),
                 List.of(),
-                List.of(),
+                finish.skippedRecords(),
                 true,
                 finish.commandSchemas());
     }

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.coordinator.admin.SavepointLocation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision the number of commands applied to it
  */
-public record SavepointRegistry(long revision, List<SavepointLocation> locations) {
-    static final SavepointRegistry EMPTY = new SavepointRegistry(0, List.of());
+public record SavepointRegistry(long revision, List<SavepointLocation> locations, List<InstanceLink> links) {
+    static final SavepointRegistry EMPTY = new SavepointRegistry(0, List.of(), List.of());
 
     /** Includes the savepoints of the job's {@code instanceId} that only a job which was restored from them lists. */
     public List<SavepointLocation> listLocations(String jobName, @Nullable String instanceId) {
@@ -27,24 +28,30 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
                 .toList();
     }
 
-    /** Also includes those of each deleted job that lists a savepoint of the same instance, since a restore can give a job another name. */
-    public List<SavepointLocation> listErasedLocations(
-            String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+    /** Returns {@code jobName} and each deleted job that has shared an instance with one of these, since a restore or import can rename a job. */
+    public Set<String> listLinkedJobNames(String jobName, Function<String, @Nullable JobRecord> jobFinder) {
+        List<InstanceLink> allLinks = concatDistinct(links, createLinks(locations));
         Set<String> jobNames = new LinkedHashSet<>(Set.of(jobName));
         List<String> formerNames;
         do {
-            Set<String> instanceIds = locations.stream()
-                    .filter(location -> jobNames.contains(location.job()))
-                    .map(SavepointLocation::jobInstanceId)
+            Set<String> instanceIds = allLinks.stream()
+                    .filter(link -> jobNames.contains(link.job()))
+                    .flatMap(InstanceLink::streamInstanceIds)
                     .collect(Collectors.toSet());
-            formerNames = locations.stream()
-                    .filter(location -> instanceIds.contains(location.jobInstanceId()))
-                    .map(SavepointLocation::job)
+            formerNames = allLinks.stream()
+                    .filter(link -> link.streamInstanceIds().anyMatch(instanceIds::contains))
+                    .map(InstanceLink::job)
                     .filter(name -> jobFinder.apply(name) == null)
                     .toList();
         } while (jobNames.addAll(formerNames));
+        return jobNames;
+    }
+
+    /** Returns the locations of all {@link #listLinkedJobNames linked jobs}. */
+    public List<SavepointLocation> listErasedLocations(
+            String jobName, Function<String, @Nullable JobRecord> jobFinder) {
         JobRecord job = jobFinder.apply(jobName);
-        return jobNames.stream()
+        return listLinkedJobNames(jobName, jobFinder).stream()
                 .flatMap(name -> listLocations(name, job == null ? null : job.instanceId()).stream())
                 .distinct()
                 .toList();
@@ -52,11 +59,12 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
 
     /** Keeps the revision, which later commands of an earlier release's log expect. */
     SavepointRegistry markIncomplete() {
-        return new SavepointRegistry(
-                revision,
-                Stream.concat(locations.stream(), Stream.of(SavepointLocation.UNLISTED))
-                        .distinct()
-                        .toList());
+        return new SavepointRegistry(revision, concatDistinct(locations, List.of(SavepointLocation.UNLISTED)), links);
+    }
+
+    /** Keeps the revision, since no command depends on the links. */
+    SavepointRegistry addLink(InstanceLink link) {
+        return new SavepointRegistry(revision, locations, concatDistinct(links, List.of(link)));
     }
 
     public boolean isApplied(Change.RegisterSavepoint change) {
@@ -67,21 +75,36 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
     SavepointRegistry mergeRegistry(SavepointRegistry other) {
         return new SavepointRegistry(
                 Math.max(revision, other.revision) + 1,
-                Stream.concat(locations.stream(), other.locations.stream())
-                        .distinct()
-                        .toList());
+                concatDistinct(locations, other.locations),
+                concatDistinct(links, other.links));
     }
 
     SavepointRegistry applyChange(Change.RegisterSavepoint change) {
-        List<SavepointLocation> newLocations = new ArrayList<>(locations);
         SavepointLocation changed = change.location();
         // Each job has its own entry for a directory, until another savepoint is written there.
-        newLocations.removeIf(location -> location.hasSameDirectory(changed)
-                && (location.job().equals(changed.job())
-                        || (change.isRegistered() && !location.hasSameSavepoint(changed))));
+        List<SavepointLocation> removed = locations.stream()
+                .filter(location -> location.hasSameDirectory(changed)
+                        && (location.job().equals(changed.job())
+                                || (change.isRegistered() && !location.hasSameSavepoint(changed))))
+                .toList();
+        List<SavepointLocation> newLocations = new ArrayList<>(locations);
+        newLocations.removeAll(removed);
         if (change.isRegistered()) {
-            newLocations.add(change.location());
+            newLocations.add(changed);
         }
-        return new SavepointRegistry(revision + 1, List.copyOf(newLocations));
+        return new SavepointRegistry(
+                revision + 1,
+                List.copyOf(newLocations),
+                change.keepsLinks() ? concatDistinct(links, createLinks(removed)) : links);
+    }
+
+    private static List<InstanceLink> createLinks(List<SavepointLocation> locations) {
+        return locations.stream()
+                .map(location -> new InstanceLink(location.job(), location.jobInstanceId(), null))
+                .toList();
+    }
+
+    private static <T> List<T> concatDistinct(List<T> first, List<T> second) {
+        return Stream.concat(first.stream(), second.stream()).distinct().toList();
     }
 }

@@ -51,6 +51,8 @@ class RecoveryPointTest {
                         Map.of(),
                         0,
                         null,
-                        List.of()));
+                        List.of(),
+                        List.of(),
+                        null));
     }
 }

@@ -1,14 +1,16 @@
 package io.keylane.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
-import io.keylane.testsupport.KnownIssue;
+import io.keylane.protocol.StateCatalog;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 final class SavepointRegistryTest {
@@ -23,7 +25,7 @@ final class SavepointRegistryTest {
     private final SavepointLocation tuesday = createLocation("first", "/tuesday", "a");
     private final SavepointLocation restoredTuesday = createLocation("second", "/tuesday", "a");
     private final SavepointRegistry registry = new SavepointRegistry(
-            1, List.of(monday, tuesday, restoredTuesday, createLocation("unrelated", "/other", "b")));
+            1, List.of(monday, tuesday, restoredTuesday, createLocation("unrelated", "/other", "b")), List.of());
 
     @Test
     void listsSavepointsOfDeletedJobForJobThatWasRestoredFromIt() {
@@ -36,14 +38,48 @@ final class SavepointRegistryTest {
         assertThat(registry.listErasedLocations("second", name -> LIVE_JOB)).containsExactly(restoredTuesday);
     }
 
-    @KnownIssue("operator-3: only the restored savepoint's location links a job to its former name.")
     @Test
-    void failsToListSavepointOfFormerNameAfterRestoredOneIsDeleted() {
-        List<SavepointLocation> locations = new SavepointRegistry(3, List.of(monday))
-                .listErasedLocations("second", name -> name.equals("second") ? LIVE_JOB : null);
+    void listsSavepointOfFormerNameAfterRestoredOneIsDeleted() {
+        SavepointRegistry changed = registry.applyChange(new Change.RegisterSavepoint(tuesday, false))
+                .applyChange(new Change.RegisterSavepoint(restoredTuesday, false));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(locations).contains(monday));
+        assertThat(changed.listErasedLocations("second", name -> name.equals("second") ? LIVE_JOB : null))
+                .containsExactly(monday);
+        assertThat(SavepointRegistry.EMPTY.mergeRegistry(changed).links()).isEqualTo(changed.links());
+    }
+
+    @Test
+    void keepsNoLinkForEntryOfEarlierRelease() {
+        assertThat(registry.applyChange(new Change.RegisterSavepoint(tuesday, false, false))
+                        .links())
+                .isEmpty();
+    }
+
+    @Test
+    void listsSavepointOfDeletedJobWhoseExportWasImportedUnderOtherName() {
+        var state = new ClusterState();
+        state.applyCommand(new Command("", 0, new Change.RegisterSavepoint(monday, true)));
+        String importName = ImportNames.toImportName("second");
+        state.applyCommand(new Command(importName, 0, new Change.CreateJob("imported", LIVE_JOB.placement())));
+        var finish = new Change.FinishImport(
+                false,
+                StateCatalog.EMPTY,
+                List.of(),
+                new long[1],
+                null,
+                Map.of(),
+                0,
+                null,
+                List.of(),
+                List.of(),
+                ImportOrigin.fromInstance("a"));
+        state.applyCommand(new Command(
+                importName, Objects.requireNonNull(state.findJob(importName)).revision(), finish));
+
+        ClusterState reloaded = ClusterState.fromBytes(state.toBytes());
+
+        assertThat(reloaded.getSavepoints().listErasedLocations("second", reloaded::findJob))
+                .containsExactly(monday);
     }
 
     private static SavepointLocation createLocation(String jobName, String path, String instanceId) {

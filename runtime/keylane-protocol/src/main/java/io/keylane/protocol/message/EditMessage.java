@@ -2,7 +2,9 @@ package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
@@ -37,6 +39,7 @@ public sealed interface EditMessage extends Message {
      * @param formerPartitionCounts as in the assignment
      * @param discardedJobId the job of an unfinished import that this one replaces instead of continuing it, or 0
      * @param commandSchemas what the job's version on the command's class path declares
+     * @param origin null if it is unknown
      */
     record ImportPlan(
             String instanceId,
@@ -47,7 +50,9 @@ public sealed interface EditMessage extends Message {
             @Nullable EventTimeState eventTime,
             Map<String, List<Integer>> formerPartitionCounts,
             int discardedJobId,
-            List<StateSchema> commandSchemas) {
+            List<StateSchema> commandSchemas,
+            List<SkippedRecord> skippedRecords,
+            @Nullable ImportOrigin origin) {
         public ImportPlan(
                 String instanceId,
                 int keyGroupCount,
@@ -66,7 +71,9 @@ public sealed interface EditMessage extends Message {
                     eventTime,
                     formerPartitionCounts,
                     discardedJobId,
-                    List.of());
+                    List.of(),
+                    List.of(),
+                    null);
         }
     }
 

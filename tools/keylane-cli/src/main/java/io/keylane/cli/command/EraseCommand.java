@@ -103,7 +103,8 @@ final class EraseCommand implements Callable<Integer> {
                     graph,
                     Duration.ofSeconds(timeoutSeconds),
                     savepointAccess,
-                    location -> LocalCluster.mayBeFromOtherPath(client.getAccess(), location));
+                    (location, manifest) -> LocalCluster.mayBeFromOtherPath(
+                            client.getAccess(), location, manifest.creationEpochMillis()));
             if (!nodeNames.isEmpty()) {
                 eraser.recordStorageNodes(nodeNames);
             }

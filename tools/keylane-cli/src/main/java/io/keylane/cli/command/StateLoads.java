@@ -34,7 +34,16 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
             StateSource state = workDirectory == null ? source : ConvertedImport.convertFiles(source, workDirectory);
             OutputGuard guard =
                     new ImportGuard(client::describeOutput, jobName, graph, source.getHeader(), repeatsOutput);
-            new StateImporter(client, jobName, graph, state, source.getPositions(), replacesJob, guard).importState();
+            new StateImporter(
+                            client,
+                            jobName,
+                            graph,
+                            state,
+                            source.describeOrigin(),
+                            source.getPositions(),
+                            replacesJob,
+                            guard)
+                    .importState();
             System.out.printf("Imported %s into job %s.%n", source.describeCounts(), jobName);
         }
     }

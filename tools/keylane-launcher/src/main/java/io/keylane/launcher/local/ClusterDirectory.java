@@ -2,6 +2,7 @@ package io.keylane.launcher.local;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.keylane.admin.ClusterAccess;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.launcher.process.NodeConfiguration;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.PrivateFiles;
@@ -9,6 +10,7 @@ import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.ConfigurationFile;
+import io.keylane.node.security.ClusterCredentials;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -18,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,14 +170,21 @@ public final class ClusterDirectory {
     /**
      * Returns whether a command that ran with {@code securityDirectory} may have used another path or copy of this cluster. That is the result
      * of {@link ClusterAccess#readDirectoryIdentity}, only a canonical path if release 0.4.0 or earlier stored it, or empty if it is unknown.
+     *
+     * @param epochMillis when that command ran
      */
-    boolean mayBeOtherPath(String securityDirectory) {
+    boolean mayBeOtherPath(String securityDirectory, long epochMillis) {
         try {
-            return securityDirectory.isEmpty()
-                    ? !readManifest().formerDirectories().isEmpty()
-                    : !securityDirectory.equals(ClusterAccess.readDirectoryIdentity(getSecurityDirectory()))
-                            && !securityDirectory.equals(
-                                    getSecurityDirectory().toFile().getCanonicalPath());
+            String identity = ClusterAccess.readDirectoryIdentity(getSecurityDirectory());
+            if (securityDirectory.isEmpty() || securityDirectory.equals(SavepointLocation.RESTORER_PREFIX + identity)) {
+                return !readManifest().formerDirectories().isEmpty();
+            } else if (securityDirectory.equals(getSecurityDirectory().toFile().getCanonicalPath())) {
+                // Nothing changes the file after its creation, and no copy can keep that time.
+                var changeTime = (FileTime) Files.getAttribute(
+                        getSecurityDirectory().resolve(ClusterCredentials.CLUSTER_ID_FILE), "unix:ctime");
+                return changeTime.toMillis() > epochMillis;
+            }
+            return !securityDirectory.equals(identity);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -53,10 +53,11 @@ public final class LocalCluster {
     }
 
     /** Returns whether {@code access} is that of a local cluster, and {@code savepoint} may have been written under another path of its directory. */
-    public static boolean mayBeFromOtherPath(ClusterAccess access, SavepointLocation savepoint) {
+    public static boolean mayBeFromOtherPath(
+            ClusterAccess access, SavepointLocation savepoint, long creationEpochMillis) {
         var owner =
                 new ClusterDirectory(access.securityDirectory().toAbsolutePath().resolveSibling(""));
-        return owner.hasManifest() && owner.mayBeOtherPath(savepoint.securityDirectory());
+        return owner.hasManifest() && owner.mayBeOtherPath(savepoint.securityDirectory(), creationEpochMillis);
     }
 
     /** Returns the settings that tools need to reach the cluster and to load its job. */

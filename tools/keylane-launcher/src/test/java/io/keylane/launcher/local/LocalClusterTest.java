@@ -1,17 +1,17 @@
 package io.keylane.launcher.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.Polling;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.LoopbackPorts;
 import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.admin.AdminJson;
-import io.keylane.testsupport.KnownIssue;
+import io.keylane.node.security.ClusterCredentials;
 import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -126,40 +126,54 @@ class LocalClusterTest {
         ClusterDirectory copy = copyCluster(original, parent.resolve("copy"));
         Files.move(original.getRoot(), parent.resolve("moved"));
 
-        assertThat(copy.mayBeOtherPath(original.getSecurityDirectory().toString()))
+        assertThat(copy.mayBeOtherPath(original.getSecurityDirectory().toString(), Long.MAX_VALUE))
                 .isTrue();
-        assertThat(copy.mayBeOtherPath(copy.getSecurityDirectory().toString())).isFalse();
+        assertThat(copy.mayBeOtherPath(copy.getSecurityDirectory().toString(), Long.MAX_VALUE))
+                .isFalse();
     }
 
     @Test
     void attributesSavepointToOriginalWhenCopyTakesItsPath(@TempDir Path parent) throws IOException {
         ClusterDirectory cluster = copyCluster(directory, parent.resolve("cluster"));
         String writer = ClusterAccess.readDirectoryIdentity(cluster.getSecurityDirectory());
-        assertThat(cluster.mayBeOtherPath(writer)).isFalse();
+        assertThat(cluster.mayBeOtherPath(writer, Long.MAX_VALUE)).isFalse();
 
         copyCluster(new ClusterDirectory(Files.move(cluster.getRoot(), parent.resolve("original"))), cluster.getRoot());
 
-        assertThat(cluster.mayBeOtherPath(writer)).isTrue();
+        assertThat(cluster.mayBeOtherPath(writer, Long.MAX_VALUE)).isTrue();
     }
 
-    @KnownIssue("listed-19: a registration of release 0.4.0 has only the path.")
     @Test
-    void failsToAttributeSavepointOfEarlierReleaseToOriginalWhenCopyTakesItsPath(@TempDir Path parent)
-            throws IOException {
+    void attributesSavepointOfEarlierReleaseToOriginalWhenCopyTakesItsPath(@TempDir Path parent) throws IOException {
         ClusterDirectory cluster = copyCluster(directory, parent.resolve("cluster"));
         String writer = cluster.getSecurityDirectory().toFile().getCanonicalPath();
+        long creationEpochMillis = System.currentTimeMillis();
+        assertThat(cluster.mayBeOtherPath(writer, creationEpochMillis)).isFalse();
+        // File times have the resolution of the kernel's tick.
+        Polling.sleepFor(Duration.ofMillis(50));
 
         copyCluster(new ClusterDirectory(Files.move(cluster.getRoot(), parent.resolve("original"))), cluster.getRoot());
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(cluster.mayBeOtherPath(writer)).isTrue());
+        assertThat(cluster.mayBeOtherPath(writer, creationEpochMillis)).isTrue();
+    }
+
+    @Test
+    void attributesRestoredSavepointToOriginalWhenCopyTakesItsPath(@TempDir Path parent) throws IOException {
+        String restorer = SavepointLocation.RESTORER_PREFIX
+                + ClusterAccess.readDirectoryIdentity(directory.getSecurityDirectory());
+        assertThat(directory.mayBeOtherPath(restorer, 0)).isFalse();
+        Path idFile = directory.getSecurityDirectory().resolve(ClusterCredentials.CLUSTER_ID_FILE);
+
+        Files.copy(Files.move(idFile, parent.resolve("original.id")), idFile, StandardCopyOption.COPY_ATTRIBUTES);
+
+        assertThat(directory.mayBeOtherPath(restorer, 0)).isTrue();
     }
 
     @Test
     void attributesSavepointOfUnknownWriterToOtherPathOnlyAfterCopy(@TempDir Path parent) throws IOException {
-        assertThat(copyCluster(directory, parent.resolve("copy")).mayBeOtherPath(""))
+        assertThat(copyCluster(directory, parent.resolve("copy")).mayBeOtherPath("", Long.MAX_VALUE))
                 .isTrue();
-        assertThat(directory.mayBeOtherPath("")).isFalse();
+        assertThat(directory.mayBeOtherPath("", Long.MAX_VALUE)).isFalse();
     }
 
     /** Also prepares a start of the copy, which rewrites its manifest. */

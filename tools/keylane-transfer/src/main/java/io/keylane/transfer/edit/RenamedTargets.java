@@ -1,40 +1,97 @@
 package io.keylane.transfer.edit;
 
+import io.keylane.coordinator.admin.InstanceLink;
+import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.state.ErasureRequest;
+import io.keylane.transfer.state.NameChecksums;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** An import can rename operators and states, and nothing records that. So a savepoint of an earlier job instance may have a target under another name. */
+/** An import can rename operators and states, so a savepoint of another job instance may have a target of an erasure under another name. */
 final class RenamedTargets {
     private RenamedTargets() {}
 
-    /** Returns the operators and map states of {@code saved} that the job lacks, if they may be a target of {@code request} that {@code saved} lacks. */
-    static List<String> listCandidates(ErasureRequest request, String savedInstanceId, StateCatalog saved) {
-        if (savedInstanceId.equals(request.deletions().jobInstanceId())) {
+    /** Returns the operators and map states of {@code saved} that may be a target of {@code request} under another name. */
+    static List<String> listCandidates(
+            ErasureRequest request, List<InstanceLink> links, String savedInstanceId, StateCatalog saved) {
+        String instanceId = request.deletions().jobInstanceId();
+        if (savedInstanceId.equals(instanceId)) {
             return List.of();
         }
+        List<ImportOrigin> imports = listImportsBetween(links, savedInstanceId, instanceId);
+        List<String> renamedChecksums = imports.stream()
+                .flatMap(origin -> origin.renamedChecksums().stream())
+                .toList();
+        Predicate<String> isRenamed = name -> renamedChecksums.contains(NameChecksums.computeChecksum(name));
         var declared = new StateCatalog(StateSchema.describeGraph(request.graph()).stream()
                 .filter(schema -> !schema.isRemoved())
                 .toList());
-        return Stream.concat(
-                        selectCandidates(List.of(request.operator()), listOperators(saved), listOperators(declared)),
+        boolean hasRenamedTarget = declared.listOperators().stream()
+                .filter(request::changesOperator)
+                .anyMatch(isRenamed);
+        List<String> unverifiedNames = imports.stream()
+                .flatMap(origin -> origin.unverifiedNames().stream())
+                .toList();
+        return Stream.of(
+                        saved.listOperators().stream().filter(name -> hasRenamedTarget && isRenamed.test(name)),
+                        selectCandidates(
+                                List.of(request.operator()),
+                                saved.listOperators(),
+                                declared.listOperators(),
+                                unverifiedNames),
                         selectCandidates(
                                 request.mapNames(),
                                 ErasureRequest.listMapNames(saved),
-                                ErasureRequest.listMapNames(declared)))
+                                ErasureRequest.listMapNames(declared),
+                                unverifiedNames))
+                .flatMap(names -> names)
+                .distinct()
                 .toList();
     }
 
+    /** Releases before 0.5.0 recorded no import, so a name that the job lacks is a candidate in any case. */
     private static Stream<String> selectCandidates(
-            List<String> targetNames, List<String> savedNames, List<String> declaredNames) {
-        return savedNames.containsAll(targetNames)
+            List<String> targetNames,
+            List<String> savedNames,
+            List<String> declaredNames,
+            List<String> unverifiedNames) {
+        List<String> missingNames =
+                targetNames.stream().filter(name -> !savedNames.contains(name)).toList();
+        boolean isUnverified = missingNames.stream().anyMatch(unverifiedNames::contains);
+        return missingNames.isEmpty()
                 ? Stream.empty()
-                : savedNames.stream().filter(name -> !declaredNames.contains(name));
+                : savedNames.stream().filter(name -> isUnverified || !declaredNames.contains(name));
     }
 
-    private static List<String> listOperators(StateCatalog catalog) {
-        return catalog.schemas().stream().map(StateSchema::operator).distinct().toList();
+    /** Returns the imports that precede exactly one of the two instances. */
+    private static List<ImportOrigin> listImportsBetween(List<InstanceLink> links, String firstId, String secondId) {
+        Map<String, ImportOrigin> first = collectAncestry(links, firstId);
+        Map<String, ImportOrigin> second = collectAncestry(links, secondId);
+        return Stream.concat(first.entrySet().stream(), second.entrySet().stream())
+                .filter(entry -> first.containsKey(entry.getKey()) != second.containsKey(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    /** Returns the origins of {@code instanceId} and of its ancestors, by instance id. */
+    private static Map<String, ImportOrigin> collectAncestry(List<InstanceLink> links, String instanceId) {
+        Map<String, ImportOrigin> remaining = new HashMap<>();
+        for (InstanceLink link : links) {
+            if (link.origin() != null) {
+                remaining.put(link.instanceId(), link.origin());
+            }
+        }
+        Map<String, ImportOrigin> ancestry = new HashMap<>();
+        String currentId = instanceId;
+        for (ImportOrigin origin = remaining.remove(currentId); origin != null; origin = remaining.remove(currentId)) {
+            ancestry.put(currentId, origin);
+            currentId = origin.parentInstanceId();
+        }
+        return ancestry;
     }
 }

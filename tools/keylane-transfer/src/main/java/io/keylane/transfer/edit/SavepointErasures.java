@@ -1,6 +1,7 @@
 package io.keylane.transfer.edit;
 
 import io.keylane.admin.ClusterClient;
+import io.keylane.coordinator.admin.InstanceLink;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
 import io.keylane.storage.object.ObjectStoreException;
@@ -18,8 +19,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Applies one erasure to the job's registered savepoints and to {@code namedSavepoints}.
@@ -32,7 +33,7 @@ record SavepointErasures(
         ErasureRequest request,
         Set<SavepointAddress> namedSavepoints,
         SavepointAccess savepointAccess,
-        Predicate<SavepointLocation> isFromOtherPath,
+        BiPredicate<SavepointLocation, SavepointManifest> isFromOtherPath,
         Duration lockTimeout) {
     /** Returns the indexes of the keys that had an entry, and adds what it could not reach to {@code failures}. See {@link SavepointEraser#eraseKeys}. */
     Set<Integer> eraseKeys(boolean isDeferred, Consumer<String> output, List<String> failures) throws IOException {
@@ -51,7 +52,11 @@ record SavepointErasures(
             if (failure == null && RegisteredSavepoints.isRegisteredStorage(location, savepointAccess)) {
                 reachedLocations.add(location);
             }
-            if (failure == null && isFromOtherPath.test(location)) {
+            if (failure == null
+                    && isFromOtherPath.test(
+                            location,
+                            SavepointManifest.readManifest(
+                                    new SavepointAddress(location.path()).openStorage(savepointAccess)))) {
                 sharedSavepoints.add(new SavepointAddress(location.path()));
             } else if (failure == null) {
                 addresses.add(new SavepointAddress(location.path()));
@@ -72,6 +77,7 @@ record SavepointErasures(
                                 + " Name it with --savepoint to rewrite it, or run 'keylane savepoint forget' on this cluster")
                         .formatted(savepoint)));
         Set<Integer> allMatchedIndexes = new HashSet<>();
+        List<InstanceLink> links = client.describeErasureScope(jobName).links();
         for (SavepointAddress address : addresses) {
             try {
                 SavepointStorage storage = address.openStorage(savepointAccess);
@@ -82,10 +88,10 @@ record SavepointErasures(
                 allMatchedIndexes.addAll(rewrite.matchedIndexes());
                 SavepointManifest manifest = SavepointManifest.readManifest(storage);
                 List<String> formerNames =
-                        RenamedTargets.listCandidates(request, manifest.jobInstanceId(), manifest.catalog());
+                        RenamedTargets.listCandidates(request, links, manifest.jobInstanceId(), manifest.catalog());
                 if (!formerNames.isEmpty()) {
                     failures.add(
-                            ("the savepoint %s of an earlier job instance, under the names %s, which an import may have renamed."
+                            ("the savepoint %s of another job instance, under the names %s, which an import may have renamed."
                                             + " Delete it, or run 'keylane savepoint forget' if those are other states")
                                     .formatted(address, formerNames));
                     continue;
@@ -94,6 +100,15 @@ record SavepointErasures(
                         .filter(location -> location.path().equals(address.text()))
                         .forEach(location ->
                                 rewrite.erasureIds().forEach(erasureId -> client.recordRewrite(erasureId, location)));
+                List<String> backfillSources =
+                        new UnfinishedBackfills(request).listSources(manifest.catalog(), manifest.sourceOffsets());
+                if (!backfillSources.isEmpty()) {
+                    failures.add(
+                            ("a job that is restored from the savepoint %s, which continues the backfill from the sources %s."
+                                            + " Run 'keylane savepoint delete' for it")
+                                    .formatted(address, backfillSources));
+                    continue;
+                }
                 output.accept(
                         isDeferred
                                 ? "A restore of %s will omit the keys.".formatted(address)

@@ -6,7 +6,9 @@ import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.ErasureStatus;
+import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
@@ -30,8 +32,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -47,7 +49,7 @@ public final class StateEraser {
     private final JobGraph graph;
     private final Duration purgeTimeout;
     private final SavepointAccess savepointAccess;
-    private final Predicate<SavepointLocation> isFromOtherPath;
+    private final BiPredicate<SavepointLocation, SavepointManifest> isFromOtherPath;
     private final ProgressReporter progress = new ProgressReporter("Erasing");
 
     /** {@code isFromOtherPath} selects the savepoints from before a copy or move of the cluster, which its original may need unchanged. */
@@ -57,7 +59,7 @@ public final class StateEraser {
             JobGraph graph,
             Duration purgeTimeout,
             SavepointAccess savepointAccess,
-            Predicate<SavepointLocation> isFromOtherPath) {
+            BiPredicate<SavepointLocation, SavepointManifest> isFromOtherPath) {
         this.savepointAccess = savepointAccess;
         this.isFromOtherPath = isFromOtherPath;
         this.client = client;
@@ -102,6 +104,12 @@ public final class StateEraser {
                                     + " Finish it, or run 'keylane state discard-import'")
                             .formatted(jobName));
         }
+        var backfills = new UnfinishedBackfills(request);
+        if (waitsForLastByte && waitForBackfills(backfills, checkpoint)) {
+            // The job may have been upgraded meanwhile.
+            eraseKeys(operator, mapNames, arguments, savepoints, true, output);
+            return;
+        }
         var jobEraser = new JobEraser(client, jobName, checkpoint.jobId(), erasedKeys, keys, purgeTimeout);
         JobEraser.Result result = jobEraser.eraseKeys(checkpoint, output);
         client.addErasure(
@@ -135,6 +143,13 @@ public final class StateEraser {
         ErasureScope scope = client.describeErasureScope(jobName);
         jobEraser.requireSameJob(scope.jobId());
         failures.addAll(describeUnreachedData(scope, removedNodeNames));
+        List<String> backfillSources = backfills.listSourcesSince(
+                checkpoint, client.describeRecoveryPoint().catalog());
+        if (!backfillSources.isEmpty()) {
+            failures.add(
+                    "the state that a backfill creates from the sources %s. Repeat the command when it has finished"
+                            .formatted(backfillSources));
+        }
         if (!failures.isEmpty()) {
             throw new StartupException("The keys are erased from the job, but may remain in "
                     + String.join(".%nThey may also remain in ".formatted(), failures));
@@ -174,6 +189,29 @@ public final class StateEraser {
             addresses.add(storage.getCanonicalAddress());
         }
         return addresses;
+    }
+
+    /** Returns whether {@code start} had unfinished backfills that have now finished. It waits only while the job has a worker. */
+    private boolean waitForBackfills(UnfinishedBackfills backfills, PinnedCheckpoint start) {
+        long startNanos = System.nanoTime();
+        List<String> sources = backfills.listSources(start.catalog(), start.positions());
+        while (!sources.isEmpty() && System.nanoTime() - startNanos < purgeTimeout.toNanos() && isJobActive()) {
+            progress.recordWait("the backfill from the sources " + sources);
+            Polling.sleepFor(STATUS_INTERVAL);
+            PinnedCheckpoint current = client.describeRecoveryPoint();
+            sources = backfills.listSources(current.catalog(), current.positions());
+            if (sources.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isJobActive() {
+        StatusResponse status = client.getStatus();
+        return status.jobState() != JobState.FAILED
+                && status.jobState() != JobState.STOPPED
+                && status.workers().stream().anyMatch(StatusResponse.WorkerStatus::isPossiblyAlive);
     }
 
     /** Returns the names of the removed nodes, which the purge has not reached. */

@@ -8,6 +8,7 @@ import io.keylane.api.connector.FileSignature;
 import io.keylane.api.window.DerivedWindowStates;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
@@ -23,6 +24,8 @@ import io.keylane.transfer.state.ExportedRollingStates;
 import io.keylane.transfer.state.ImportOptions;
 import io.keylane.transfer.state.ImportedWatermarks;
 import io.keylane.transfer.state.JsonLine;
+import io.keylane.transfer.state.NameChecksums;
+import io.keylane.transfer.state.SavedSkip;
 import io.keylane.transfer.state.StateFormat;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -156,6 +159,15 @@ public final class ExportFiles implements ImportSource {
     @Override
     public Map<String, List<Integer>> getFormerPartitionCounts() {
         return header.toFormerPartitionCounts();
+    }
+
+    @Override
+    public List<SavedSkip> listSkips() {
+        return header.toSkips();
+    }
+
+    public ImportOrigin describeOrigin() {
+        return NameChecksums.describeOrigin(header, catalog);
     }
 
     @Override

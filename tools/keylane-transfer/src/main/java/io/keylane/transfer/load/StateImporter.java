@@ -11,6 +11,7 @@ import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.engine.worker.PartitionDiscovery;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.SourceRemovals;
 import io.keylane.protocol.StateSchema;
@@ -21,6 +22,7 @@ import io.keylane.transfer.editor.EditException;
 import io.keylane.transfer.editor.ErasedKeys;
 import io.keylane.transfer.editor.StateEditor;
 import io.keylane.transfer.session.ToolSession;
+import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +43,7 @@ public final class StateImporter {
     private final ClusterClient client;
     private final String jobName;
     private final StateSource source;
+    private final ImportOrigin origin;
     private final List<SourcePosition> positions;
     private final List<StateSchema> commandSchemas;
     private final boolean replacesJob;
@@ -58,6 +61,7 @@ public final class StateImporter {
             String jobName,
             JobGraph graph,
             StateSource source,
+            ImportOrigin origin,
             List<SourcePosition> sourcePositions,
             boolean replacesJob,
             OutputGuard guard) {
@@ -68,6 +72,7 @@ public final class StateImporter {
         this.client = client;
         this.jobName = jobName;
         this.source = source;
+        this.origin = origin;
         try {
             // A backfill that this version adds starts with the job's first attempt.
             List<SourcePosition> discovered = PartitionDiscovery.discoverPartitions(graph).stream()
@@ -141,7 +146,9 @@ public final class StateImporter {
                 source.getEventTime(),
                 source.getFormerPartitionCounts(),
                 discardedJobId,
-                commandSchemas);
+                commandSchemas,
+                SavedSkip.selectRecords(source.listSkips(), positions),
+                origin);
         try (ToolSession session = new ToolSession(client.getAccess())) {
             var editor = new StateEditor(
                     session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);

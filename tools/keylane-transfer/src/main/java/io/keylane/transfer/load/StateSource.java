@@ -3,6 +3,7 @@ package io.keylane.transfer.load;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.transfer.editor.ErasedKeys;
+import io.keylane.transfer.state.SavedSkip;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -24,6 +25,8 @@ public interface StateSource extends Closeable {
 
     /** Returns {@link io.keylane.protocol.PinnedCheckpoint#formerPartitionCounts}. */
     Map<String, List<Integer>> getFormerPartitionCounts();
+
+    List<SavedSkip> listSkips();
 
     /**
      * Moves to the position that an earlier load has committed, or to the start if {@code progress} is empty. Returns

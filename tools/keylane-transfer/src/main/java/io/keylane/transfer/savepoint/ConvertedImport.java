@@ -61,7 +61,8 @@ public final class ConvertedImport {
                 runs,
                 files.getFormerPartitionCounts(),
                 null,
-                null);
+                null,
+                files.listSkips());
         return new RunSavepoint(
                 new RunSource(new SavepointDirectory(workDirectory, SavepointAccess.LOCAL), runs),
                 manifest,

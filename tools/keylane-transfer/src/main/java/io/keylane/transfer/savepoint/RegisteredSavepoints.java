@@ -39,7 +39,8 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
                 .filter(location -> location.hasSameDirectory(restored) && location.hasSameSavepoint(restored))
                 .map(SavepointLocation::securityDirectory)
                 .findFirst()
-                .orElse("");
+                .orElse(SavepointLocation.RESTORER_PREFIX
+                        + ClusterAccess.readDirectoryIdentity(client.getAccess().securityDirectory()));
         client.registerSavepoint(
                 createLocation(storage, manifest.jobInstanceId(), manifest.checkpoint(), securityDirectory), true);
     }

@@ -4,6 +4,7 @@ import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.transfer.load.StateSource;
+import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,11 @@ public interface Savepoint extends StateSource {
 
     /** Reads all blocks, which verifies their checksums. */
     void verifyBlocks() throws IOException;
+
+    @Override
+    default List<SavedSkip> listSkips() {
+        return getManifest().listSkips();
+    }
 
     @Override
     default StateCatalog getCatalog() {

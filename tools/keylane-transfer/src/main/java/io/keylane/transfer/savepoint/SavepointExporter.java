@@ -7,6 +7,7 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.transfer.state.KeyGroupExport;
+import io.keylane.transfer.state.SavedSkip;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,6 +120,7 @@ public record SavepointExporter(SavepointStorage storage, JobGraph graph, Path o
                 new Placement(0, List.of(), new int[0], List.of()),
                 manifest.keyGroupWatermarks(),
                 EventTimeState.resolveState(manifest.eventTime(), manifest.keyGroupWatermarks()),
-                Objects.requireNonNullElse(manifest.formerPartitionCounts(), Map.of()));
+                Objects.requireNonNullElse(manifest.formerPartitionCounts(), Map.of()),
+                SavedSkip.selectRecords(manifest.listSkips(), manifest.sourceOffsets()));
     }
 }

@@ -8,9 +8,11 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.MissedInput;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,10 @@ public record SavepointManifest(
         Map<String, List<Integer>> formerPartitionCounts,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pendingErasures,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<OffsetFingerprint> offsetFingerprints) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<OffsetFingerprint> offsetFingerprints,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        List<SavedSkip> skippedRecords) {
     static final String FILE_NAME = "manifest.json";
 
     public static SavepointManifest readManifest(SavepointStorage storage) throws IOException {
@@ -56,6 +61,10 @@ public record SavepointManifest(
 
     static StartupException createIncompleteFailure(SavepointStorage storage) {
         return new StartupException("%s is not a complete savepoint: it has no %s".formatted(storage, FILE_NAME));
+    }
+
+    List<SavedSkip> listSkips() {
+        return Objects.requireNonNullElse(skippedRecords, List.of());
     }
 
     /** Returns null without encryption. */
@@ -79,7 +88,8 @@ public record SavepointManifest(
                 newRuns,
                 formerPartitionCounts,
                 newPendingErasures,
-                offsetFingerprints);
+                offsetFingerprints,
+                skippedRecords);
     }
 
     /** Returns this manifest for a copy of its input. {@code getSourceName} maps the name of a source to that of its copy. */
@@ -102,7 +112,8 @@ public record SavepointManifest(
                 runs,
                 renameKeys(formerPartitionCounts, getSourceName),
                 pendingErasures,
-                null);
+                null,
+                skippedRecords);
     }
 
     private static <V> @Nullable Map<String, V> renameKeys(

@@ -8,6 +8,7 @@ import io.keylane.engine.output.OutputSuccession;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.ImportOrigin;
 import io.keylane.protocol.JobWatermarks;
 import io.keylane.protocol.OperatorConnections;
 import io.keylane.protocol.SourcePosition;
@@ -72,6 +73,7 @@ public final class SavepointRestorer {
                             jobName,
                             graph,
                             new TranslatedSavepoint(source, translated),
+                            ImportOrigin.fromInstance(manifest.jobInstanceId()),
                             positions,
                             replacesJob,
                             registeringGuard)

@@ -11,6 +11,7 @@ import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.transfer.state.PinnedScan;
+import io.keylane.transfer.state.SavedSkip;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -134,7 +135,8 @@ public final class SavepointWriter {
                 runs,
                 pin.formerPartitionCounts(),
                 null,
-                fingerprints);
+                fingerprints,
+                SavedSkip.listSkips(pin));
     }
 
     private void requireSameInstance(String pinnedInstanceId) {

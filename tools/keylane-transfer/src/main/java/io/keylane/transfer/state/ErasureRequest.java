@@ -49,7 +49,12 @@ public record ErasureRequest(
         return new ErasureRequest(erasureId, graph, operator, mapNames, keySerializer, newDeletions);
     }
 
-    /** Returns the names of the map states of {@code catalog} . */
+    /** Returns whether {@code name} is {@code operator}, or that of one of {@code mapNames}. */
+    public boolean changesOperator(String name) {
+        return operator.equals(name) || mapNames.stream().anyMatch(mapName -> mapName.startsWith(name + "/"));
+    }
+
+    /** Returns the names of the map states of {@code catalog}. */
     public static List<String> listMapNames(StateCatalog catalog) {
         return catalog.schemas().stream()
                 .filter(schema -> schema.kind() == StateSchema.Kind.MAP)
@@ -57,7 +62,7 @@ public record ErasureRequest(
                 .toList();
     }
 
-    private static String formatName(StateSchema schema) {
+    static String formatName(StateSchema schema) {
         return schema.operator() + "/" + schema.state();
     }
 

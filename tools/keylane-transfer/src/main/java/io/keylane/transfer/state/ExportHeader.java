@@ -66,8 +66,8 @@ public record ExportHeader(
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, TimeRanges> readTimes,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts,
         @Nullable String jobInstanceId,
-        @Nullable List<@Nullable Long> pendingOutputEpochs) {
-
+        @Nullable List<@Nullable Long> pendingOutputEpochs,
+        @JsonInclude(Include.NON_EMPTY) @Nullable List<@Nullable SavedSkip> skippedRecords) {
     static final int FORMAT_VERSION = 5;
 
     /** Besides watermarks, these fields can have the least or the greatest time. */
@@ -103,6 +103,7 @@ public record ExportHeader(
      *
      * @param predecessors see {@link io.keylane.protocol.OperatorTiming}
      * @param isRemoved true if the exported job no longer declares it; it then lacks the watermarks of the key groups
+     * @param nameChecksums see {@link NameChecksums}
      */
     @JsonInclude(Include.NON_NULL)
     public record OperatorTime(
@@ -110,7 +111,8 @@ public record ExportHeader(
             @Nullable List<@Nullable Long> watermarks,
             @Nullable List<@Nullable Long> cleanupWatermarks,
             @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, Long> predecessors,
-            @Nullable Boolean isRemoved) {
+            @Nullable Boolean isRemoved,
+            @Nullable String nameChecksums) {
         String getName() {
             return Objects.requireNonNull(name);
         }
@@ -171,7 +173,8 @@ public record ExportHeader(
                 eventTime.readTimes(),
                 pin.formerPartitionCounts(),
                 pin.jobInstanceId(),
-                pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs));
+                pendingOutputEpochs == null ? null : new ArrayList<>(pendingOutputEpochs),
+                new ArrayList<>(SavedSkip.listSkips(pin)));
     }
 
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
@@ -216,6 +219,7 @@ public record ExportHeader(
         toPositions();
         toFormerPartitionCounts();
         toPendingOutputEpochs();
+        toSkips();
         if (entryChecksum != null) {
             EntryChecksum.parseChecksum(entryChecksum);
         }
@@ -324,6 +328,16 @@ public record ExportHeader(
         EntryChecksum checksum =
                 entryCount == null || entryChecksum == null ? null : EntryChecksum.parseChecksum(entryChecksum);
         return checksum != null && checksum.isComparable(formats) ? checksum : null;
+    }
+
+    public List<SavedSkip> toSkips() {
+        if (skippedRecords == null) {
+            return List.of();
+        } else if (skippedRecords.stream()
+                .anyMatch(skip -> skip == null || skip.source() == null || skip.identity() == null)) {
+            throw new IllegalArgumentException("each element of skipped_records needs a source and an identity");
+        }
+        return skippedRecords.stream().map(Objects::requireNonNull).toList();
     }
 
     /** Returns null if the header does not say. */

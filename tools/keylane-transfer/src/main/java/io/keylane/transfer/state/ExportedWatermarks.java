@@ -38,7 +38,8 @@ final class ExportedWatermarks {
                         keyGroupCount),
                 listWatermarks(eventTime, name, Kind.CLEANUP, keyGroupCount),
                 timing == null ? null : timing.predecessors(),
-                isRemoved ? true : null);
+                isRemoved ? true : null,
+                NameChecksums.formatChecksums(pin.catalog(), name));
     }
 
     /** Returns one element if the header has no key group count. */

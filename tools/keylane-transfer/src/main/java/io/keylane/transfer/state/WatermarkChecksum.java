@@ -38,6 +38,7 @@ final class WatermarkChecksum {
                         toList(streamWatermarks(operator.watermarks()).min()),
                         toList(streamWatermarks(operator.cleanupWatermarks()).max()),
                         null,
+                        null,
                         null))
                 .toList();
         return computeChecksum(minWatermark, maxWatermark, keyGroupWatermarks, expiryLimit, operators) + "-"

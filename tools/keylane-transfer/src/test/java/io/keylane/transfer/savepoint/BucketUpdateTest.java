@@ -218,6 +218,7 @@ class BucketUpdateTest {
                     runs,
                     null,
                     null,
+                    null,
                     null);
         }
     }

@@ -268,7 +268,8 @@ class OffsetTranslationTest {
                 null,
                 formerCounts,
                 null,
-                PortableOffsets.computeFingerprints(createGraph(sources), List.of(positions), catalog, formerCounts));
+                PortableOffsets.computeFingerprints(createGraph(sources), List.of(positions), catalog, formerCounts),
+                null);
     }
 
     private static JobGraph createGraph(Map<String, Source<?>> sources) {

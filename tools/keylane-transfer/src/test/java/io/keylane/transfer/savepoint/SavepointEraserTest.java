@@ -100,6 +100,7 @@ class SavepointEraserTest {
                         runs,
                         null,
                         null,
+                        null,
                         null)
                 .writeManifest(new SavepointDirectory(directory, SavepointAccess.LOCAL));
     }

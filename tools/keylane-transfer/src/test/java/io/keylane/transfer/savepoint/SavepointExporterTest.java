@@ -44,6 +44,7 @@ class SavepointExporterTest {
                         runs,
                         null,
                         null,
+                        null,
                         null)
                 .writeManifest(storage);
         new SavepointExporter(storage, original, output).exportKeyGroups("0-0");

@@ -37,7 +37,8 @@ class SavepointSourceTest {
             new Placement(1, List.of(), new int[0], List.of()),
             new long[SHARD_COUNT],
             EventTimeState.INITIAL,
-            Map.of());
+            Map.of(),
+            List.of());
 
     @TempDir
     Path directory;
@@ -67,6 +68,7 @@ class SavepointSourceTest {
                         PIN.keyGroupWatermarks(),
                         fileBytes,
                         PIN.eventTime(),
+                        null,
                         null,
                         null,
                         null,

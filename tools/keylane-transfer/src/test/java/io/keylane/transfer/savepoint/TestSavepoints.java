@@ -204,6 +204,7 @@ public final class TestSavepoints {
                 savepointRuns,
                 null,
                 null,
+                null,
                 null);
     }
 

@@ -43,7 +43,8 @@ class CheckpointScannerTest {
             new Placement(1, List.of(), new int[0], List.of()),
             LongStream.range(0, SHARD_COUNT).toArray(),
             new EventTimeState(List.of(), SHARD_COUNT),
-            Map.of());
+            Map.of(),
+            List.of());
 
     /** Every shard has these entries. */
     private final NavigableMap<byte[], Long> expiryByKey = new TreeMap<>(Arrays::compareUnsigned);

@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Builds jobs that never run, their checkpoints and their exports. */
-final class TestExports {
+public final class TestExports {
     record DeclaringFunction(long delayMillis, List<State<?>> states) implements KeyedFunction<Long, Long, Long> {
         @Override
         public List<State<?>> getStates() {
@@ -48,10 +48,13 @@ final class TestExports {
     private TestExports() {}
 
     @SuppressWarnings("unchecked") // No test calls the source.
-    static DataStream<Long> addSource(JobGraph graph, String name) {
-        Object source = Proxy.newProxyInstance(
+    public static Source<Long> createSource() {
+        return (Source<Long>) Proxy.newProxyInstance(
                 Source.class.getClassLoader(), new Class<?>[] {Source.class}, (proxy, method, arguments) -> null);
-        return graph.readFrom(name, (Source<Long>) source).withEventTime(time -> time, Duration.ZERO);
+    }
+
+    static DataStream<Long> addSource(JobGraph graph, String name) {
+        return graph.readFrom(name, createSource()).withEventTime(time -> time, Duration.ZERO);
     }
 
     static DataStream<Long> addWindow(DataStream<Long> records, String name, long latenessMillis) {
@@ -61,7 +64,8 @@ final class TestExports {
                 .map(result -> result.value());
     }
 
-    static DataStream<Long> addFunction(DataStream<Long> records, String name, long delayMillis, State<?>... states) {
+    public static DataStream<Long> addFunction(
+            DataStream<Long> records, String name, long delayMillis, State<?>... states) {
         return partitionRecords(records).process(name, new DeclaringFunction(delayMillis, List.of(states)));
     }
 
@@ -81,11 +85,11 @@ final class TestExports {
         return graph;
     }
 
-    static StateCatalog createCatalog(JobGraph graph) {
+    public static StateCatalog createCatalog(JobGraph graph) {
         return new StateCatalog(StateSchema.describeGraph(graph));
     }
 
-    static PinnedCheckpoint createCheckpoint(StateCatalog catalog, JobWatermarks watermarks) {
+    public static PinnedCheckpoint createCheckpoint(StateCatalog catalog, JobWatermarks watermarks) {
         var placement = new Placement(1, List.of(), new int[0], List.of());
         return new PinnedCheckpoint(
                 1,
@@ -97,7 +101,8 @@ final class TestExports {
                 placement,
                 watermarks.keyGroupWatermarks(),
                 watermarks.eventTime(),
-                Map.of());
+                Map.of(),
+                List.of());
     }
 
     static ObjectNode exportHeader(StateCatalog catalog, JobWatermarks watermarks) {
@@ -121,7 +126,7 @@ final class TestExports {
         }
     }
 
-    private static KeyedStream<Long, Long> partitionRecords(DataStream<Long> records) {
+    public static KeyedStream<Long, Long> partitionRecords(DataStream<Long> records) {
         return records.keyBy(time -> time, Serializers.LONG, Serializers.LONG);
     }
 }

@@ -167,6 +167,7 @@ public final class PinLeases {
                 job.placement(),
                 point.keyGroupWatermarks(),
                 point.getEventTime(),
-                job.attempt().formerPartitionCounts());
+                job.attempt().formerPartitionCounts(),
+                job.skippedRecords());
     }
 }

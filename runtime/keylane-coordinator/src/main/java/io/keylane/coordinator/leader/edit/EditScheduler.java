@@ -220,7 +220,9 @@ public final class EditScheduler {
                 plan.formerPartitionCounts(),
                 storage.recovery.findHighestAttempt(request.jobName()),
                 request.replacedCheckpoint(),
-                plan.commandSchemas());
+                plan.commandSchemas(),
+                plan.skippedRecords(),
+                plan.origin());
     }
 
     private @Nullable Editor findEditor() {

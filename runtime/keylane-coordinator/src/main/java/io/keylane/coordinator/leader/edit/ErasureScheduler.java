@@ -9,6 +9,8 @@ import io.keylane.coordinator.leader.membership.StorageRegistry;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.ErasureRegistry;
+import io.keylane.coordinator.state.ImportNames;
+import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.StoredErasure;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.EditMessage.PurgeResponse;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Purges the recorded erasures from the storage nodes, and follows what else holds their bytes. A job has one purge at a
@@ -37,6 +40,7 @@ public final class ErasureScheduler {
     private record Purge(
             List<String> erasureIds,
             int currentJobId,
+            int deletedJobCount,
             List<Holder> holders,
             DiskPurge rounds,
             CompletableFuture<Boolean> result) {}
@@ -83,7 +87,8 @@ public final class ErasureScheduler {
                     false,
                     List.of(),
                     List.of(),
-                    0));
+                    0,
+                    List.of()));
         }
         return false;
     }
@@ -92,7 +97,7 @@ public final class ErasureScheduler {
     public boolean tryRecordRewrite(String erasureId, SavepointLocation savepoint) {
         StoredErasure erasure =
                 context.state.getErasures().findErasure(erasureId).orElse(null);
-        if (erasure == null || erasure.savepoints().stream().noneMatch(other -> isSameSavepoint(savepoint, other))) {
+        if (erasure == null || !containsSavepoint(erasure.savepoints(), savepoint)) {
             return true;
         }
         proposeErasure(erasure.withProgress(
@@ -139,9 +144,19 @@ public final class ErasureScheduler {
         checkNanos = context.clock.getNanos();
         ErasureRegistry registry = context.state.getErasures();
         waitReasonsByErasureId.clear();
-        purgesByJobId.values().removeIf(purge -> purge.erasureIds.stream()
-                .flatMap(id -> registry.findErasure(id).stream())
-                .allMatch(StoredErasure::isPurged));
+        purgesByJobId.entrySet().removeIf(entry -> {
+            boolean isNeeded = entry.getValue().erasureIds.stream()
+                    .flatMap(id -> registry.findErasure(id).stream())
+                    .anyMatch(erasure -> !erasure.isPurged() && erasure.jobId() == entry.getKey());
+            if (!isNeeded) {
+                entry.getValue().result.cancel(false);
+            }
+            return !isNeeded;
+        });
+        // First, so that one purge covers all erasures of a restored job.
+        if (registry.erasures().stream().anyMatch(this::tryMoveErasure)) {
+            return;
+        }
         for (StoredErasure erasure : registry.erasures()) {
             if (!erasure.isComplete() && ErasureScopes.isScopeKnown(storage)) {
                 ErasureScope scope = ErasureScopes.describeScope(context.state, storage, erasure.jobName());
@@ -154,13 +169,46 @@ public final class ErasureScheduler {
         }
     }
 
+    /** Returns whether an imported or restored job has succeeded that of an incomplete erasure, and proposes to purge it too. */
+    private boolean tryMoveErasure(StoredErasure erasure) {
+        JobRecord successor = erasure.isComplete() || !context.state.isDeleted(erasure.jobId())
+                ? null
+                : findSuccessor(erasure, false);
+        if (successor == null) {
+            return false;
+        }
+        List<SavepointLocation> cleanSavepoints = erasure.isPurged()
+                ? listSavepoints(erasure).stream()
+                        .filter(savepoint -> !savepoint.jobInstanceId().equals(successor.instanceId())
+                                && !containsSavepoint(erasure.savepoints(), savepoint))
+                        .toList()
+                : erasure.cleanSavepoints();
+        proposeErasure(erasure.moveToJob(successor, cleanSavepoints));
+        return true;
+    }
+
+    /** Returns a later job that may have loaded a savepoint of the erasure's job, or null. {@code isUnfinished} selects running imports. */
+    private @Nullable JobRecord findSuccessor(StoredErasure erasure, boolean isUnfinished) {
+        return context.state.getJobs().stream()
+                .filter(job -> isUnfinished ? ImportNames.isImportName(job.name()) : job.isImported())
+                .filter(job -> context.state
+                        .getSavepoints()
+                        .listLinkedJobNames(ImportNames.toJobName(job.name()), context.state::findJob)
+                        .contains(erasure.jobName()))
+                .min(Comparator.comparing(job -> !job.name().equals(erasure.jobName())))
+                .orElse(null);
+    }
+
     /** Returns what the erasure waits for, as does the next method. */
     private String advancePurge(StoredErasure erasure, ErasureScope scope) {
         List<Holder> holders =
                 scope.holders().stream().filter(holder -> !holder.isRemoved()).toList();
         Purge purge = purgesByJobId.get(erasure.jobId());
         // A new holder may have copied a run before its source rewrote it.
-        if (purge != null && (!purge.holders.equals(holders) || purge.currentJobId != scope.jobId())) {
+        if (purge != null
+                && (!purge.holders.equals(holders)
+                        || purge.currentJobId != scope.jobId()
+                        || purge.deletedJobCount != scope.deletedJobIds().length)) {
             purge.result.cancel(false);
             purgesByJobId.remove(erasure.jobId());
         }
@@ -175,10 +223,16 @@ public final class ErasureScheduler {
             proposeErasure(erasure.withProgress(
                             context.environment.getEpochMillis(),
                             listNames(scope.holders(), Holder::isRemoved),
-                            erasure.hasUnknownHolders() ? List.of() : listSavepoints(erasure),
+                            erasure.hasUnknownHolders()
+                                    ? List.of()
+                                    : listSavepoints(erasure).stream()
+                                            .filter(savepoint ->
+                                                    !containsSavepoint(erasure.cleanSavepoints(), savepoint))
+                                            .toList(),
                             0)
                     .withUnknownHolders(!scope.unrecordedJobIds().isEmpty()
-                            || !scope.lostJobs().isEmpty()));
+                            || !scope.lostJobs().isEmpty()
+                            || findSuccessor(erasure, true) != null));
         }
         return purge.rounds.getWaitReason();
     }
@@ -188,7 +242,7 @@ public final class ErasureScheduler {
                 listNames(scope.holders(), holder -> erasure.unreachedNodes().contains(holder.name()));
         List<SavepointLocation> listed = context.state.getSavepoints().locations();
         List<SavepointLocation> savepoints = erasure.savepoints().stream()
-                .filter(savepoint -> listed.stream().anyMatch(other -> isSameSavepoint(savepoint, other)))
+                .filter(savepoint -> containsSavepoint(listed, savepoint))
                 .toList();
         List<String> reasons = new ArrayList<>();
         if (!savepoints.isEmpty()) {
@@ -206,16 +260,21 @@ public final class ErasureScheduler {
         if (!scope.unrecordedJobIds().isEmpty() || !scope.lostJobs().isEmpty()) {
             reasons.add("the storage nodes of deleted or lost jobs, which 'keylane state erase' names");
         }
+        boolean hasImport = findSuccessor(erasure, true) != null;
+        if (hasImport) {
+            reasons.add("the end of a restore");
+        }
         if (reasons.isEmpty() && erasure.hasUnknownHolders()) {
             // They are known by now, but have not been purged.
             proposeErasure(erasure.restartPurge());
             return "";
         }
         StoredErasure advanced = erasure.withProgress(
-                erasure.purgeEpochMillis(),
-                nodeNames,
-                savepoints,
-                reasons.isEmpty() ? context.environment.getEpochMillis() : 0);
+                        erasure.purgeEpochMillis(),
+                        nodeNames,
+                        savepoints,
+                        reasons.isEmpty() ? context.environment.getEpochMillis() : 0)
+                .withUnknownHolders(erasure.hasUnknownHolders() || hasImport);
         if (!advanced.equals(erasure)) {
             proposeErasure(advanced);
         }
@@ -244,6 +303,7 @@ public final class ErasureScheduler {
         return new Purge(
                 erasures.stream().map(StoredErasure::erasureId).toList(),
                 scope.jobId(),
+                scope.deletedJobIds().length,
                 holders,
                 rounds,
                 rounds.startPurge());
@@ -251,6 +311,10 @@ public final class ErasureScheduler {
 
     private List<SavepointLocation> listSavepoints(StoredErasure erasure) {
         return context.state.getSavepoints().listErasedLocations(erasure.jobName(), context.state::findJob);
+    }
+
+    private static boolean containsSavepoint(List<SavepointLocation> savepoints, SavepointLocation savepoint) {
+        return savepoints.stream().anyMatch(other -> isSameSavepoint(savepoint, other));
     }
 
     private static boolean isSameSavepoint(SavepointLocation first, SavepointLocation second) {

@@ -69,6 +69,7 @@ public final class ErasureScopes {
                         .map(KnownJob::describeJob)
                         .toList(),
                 state.listUnrecordedJobIds(),
-                job != null && !job.pins().isEmpty());
+                job != null && !job.pins().isEmpty(),
+                state.getSavepoints().links());
     }
 }

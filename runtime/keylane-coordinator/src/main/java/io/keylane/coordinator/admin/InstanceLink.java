@@ -1,0 +1,19 @@
+package io.keylane.coordinator.admin;
+
+import io.keylane.protocol.ImportOrigin;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * States that {@code job} has had the state of a job instance. It outlives the job and its savepoints.
+ *
+ * @param origin that of the import or restore that created {@code instanceId}; null in a link that a savepoint has left
+ */
+public record InstanceLink(
+        String job, String instanceId, @Nullable ImportOrigin origin) {
+    public Stream<String> streamInstanceIds() {
+        return origin == null || origin.parentInstanceId().isEmpty()
+                ? Stream.of(instanceId)
+                : Stream.of(instanceId, origin.parentInstanceId());
+    }
+}

@@ -1,0 +1,42 @@
+package io.keylane.transfer.state;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.SkippedRecord;
+import io.keylane.protocol.SourcePosition;
+import java.util.List;
+
+/** A {@link SkippedRecord} in a savepoint or export. It applies only to the input with {@code identity}, since another has other offsets. */
+public record SavedSkip(
+        @JsonProperty(required = true) String source,
+        @JsonProperty(required = true) int partition,
+        @JsonProperty(required = true) String identity,
+        @JsonProperty(required = true) long offset,
+        long epochMillis) {
+    public static List<SavedSkip> listSkips(PinnedCheckpoint pin) {
+        return pin.skippedRecords().stream()
+                .flatMap(skipped -> pin.positions().stream()
+                        .filter(skipped::isInPartition)
+                        .map(position -> new SavedSkip(
+                                skipped.source(),
+                                skipped.partition(),
+                                position.identity(),
+                                skipped.offset(),
+                                skipped.epochMillis())))
+                .toList();
+    }
+
+    /** Returns those of {@code skips} that apply to the input of {@code positions}. */
+    public static List<SkippedRecord> selectRecords(List<SavedSkip> skips, List<SourcePosition> positions) {
+        return skips.stream()
+                .filter(skip -> positions.stream()
+                        .anyMatch(position -> skip.toRecord().isInPartition(position)
+                                && position.identity().equals(skip.identity)))
+                .map(SavedSkip::toRecord)
+                .toList();
+    }
+
+    private SkippedRecord toRecord() {
+        return new SkippedRecord(source, partition, offset, epochMillis);
+    }
+}
