@@ -6,8 +6,19 @@
 
 **Fix.** A waiting record and its key's sequence do not expire. The timer deletes the record, and `runDespiteDeadLetter` repeats that after a dead letter. The sequence expires once its latest time is delivered; otherwise a new record could replace a waiting one.
 
-**Left.** Records that 0.4.0 stored keep their expiry. The records of a join and partial matches still expire by their TTL while their operator is removed: `RemovedOperatorTest.failsToKeepRecordOfJoinThatIsDeclaredAgain` and `failsToKeepPartialMatchOfOperatorThatIsDeclaredAgain`. Storage has one watermark for all states.
+**Joins and patterns** lost their records and partial matches in the same way. Their states now have a deferred expiry (`ExpiryTimers`): an entry is written without its expiry, and with a timer at that time.
+The timer writes it again, now expired. A removed operator's timers wait, so its entries do too. An import keeps such an entry without an expiry.
 
-**Test.** `RemovedOperatorTest.keepsOrderedRecordsOfOperatorThatIsDeclaredAgain`.
+| Option | Verdict |
+|---|---|
+| Hold storage's watermark at the removal | No state of the job would ever be reclaimed again. |
+| A watermark per state in storage | Each run, memtable and cached cell has one reclaimed time, and compaction plans by it. It would also keep each renamed state with a TTL for ever. Not built. |
+| A timer that deletes the entry | `lower-watermark` could no longer restore a join's records. |
+| A timer that adds the expiry | Chosen |
 
-**Cost.** One more read, one delete and up to one write per ordered record. Not measured. The records of a removed ordering stay in storage.
+**Left.** Records that 0.4.0 stored keep their expiry, as `upgrades.md` says. A job's own states expire during a removal, as documented.
+
+**Tests.** `RemovedOperatorTest`: `keepsOrderedRecordsOfOperatorThatIsDeclaredAgain`, `keepsRecordOfJoinThatIsDeclaredAgain` and `keepsPartialMatchOfOperatorThatIsDeclaredAgain`.
+
+**Cost.** One more read, one delete and up to one write per ordered record. Not measured. The records of a removed ordering, join or pattern stay in storage, like those of a window.
+A join has two more timers, reads and writes per record, and a pattern one.

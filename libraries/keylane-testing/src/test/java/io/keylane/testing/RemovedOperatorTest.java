@@ -3,7 +3,6 @@ package io.keylane.testing;
 import static io.keylane.testing.GraphJob.keyEvents;
 import static io.keylane.testing.GraphJob.readTimedEvents;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.KeyedStream;
@@ -12,7 +11,6 @@ import io.keylane.api.temporal.SequencePattern;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
 import io.keylane.testing.TestJob.Event;
-import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -75,9 +73,8 @@ class RemovedOperatorTest {
         assertThat(harness.getOutput(Long.class)).containsExactly(3L);
     }
 
-    @KnownIssue("core-2: storage reclaims a removed operator's entries by the watermark of the remaining operators.")
     @Test
-    void failsToKeepPartialMatchOfOperatorThatIsDeclaredAgain() {
+    void keepsPartialMatchOfOperatorThatIsDeclaredAgain() {
         SequencePattern<Event> pattern = SequencePattern.<Event>builder(Duration.ofSeconds(1))
                 .addSteps(2, event -> true)
                 .build();
@@ -85,24 +82,17 @@ class RemovedOperatorTest {
                 events -> events.matchPattern("refund-windows", pattern, Event::timeMillis)
                         .map(match -> (long) match.size());
         assertThat(runThroughRemoval(operator, 300)).containsExactly(2L);
-        List<Long> output = runThroughRemoval(operator, 10_000);
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(output).containsExactly(2L));
+        assertThat(runThroughRemoval(operator, 10_000)).containsExactly(2L);
     }
 
-    @KnownIssue("core-2: storage reclaims a removed operator's entries by the watermark of the remaining operators.")
     @Test
-    void failsToKeepRecordOfJoinThatIsDeclaredAgain() {
+    void keepsRecordOfJoinThatIsDeclaredAgain() {
         var interval =
                 JoinInterval.create(Event::timeMillis, Event::timeMillis, Duration.ofMillis(1), Duration.ofSeconds(1));
         Function<KeyedStream<String, Event>, DataStream<?>> operator = events -> events.joinWithin(
                 "refund-windows", events, interval, (first, second) -> second.timeMillis() - first.timeMillis());
         assertThat(runThroughRemoval(operator, 300)).containsExactly(400L);
-        List<Long> output = runThroughRemoval(operator, 10_000);
-
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(output).containsExactly(400L));
+        assertThat(runThroughRemoval(operator, 10_000)).containsExactly(400L);
     }
 
     /** The refunds have the times 100 and 500. Between them, the job runs without {@code operator} up to {@code endTimeMillis}. */

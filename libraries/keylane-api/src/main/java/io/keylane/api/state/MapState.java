@@ -29,6 +29,11 @@ public final class MapState<M, V> extends CollectionState<V, Map.Entry<M, V>> {
                 getName(), keySerializer, getValueSerializer(), TimeToLive.fromDuration(ttl, eventTimeMillis));
     }
 
+    /** For joins and patterns; see {@link #hasDeferredExpiry}. */
+    public MapState<M, V> withDeferredExpiry() {
+        return new MapState<>(getName(), keySerializer, getValueSerializer(), timeToLive.deferExpiry());
+    }
+
     @Override
     public Serializer<M> getKeySerializer() {
         return keySerializer;

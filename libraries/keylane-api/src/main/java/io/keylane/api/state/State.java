@@ -9,7 +9,7 @@ public abstract sealed class State<V> permits ValueState, CollectionState, Aggre
 
     private final String name;
     private final Serializer<V> valueSerializer;
-    private final TimeToLive<V> timeToLive;
+    final TimeToLive<V> timeToLive;
 
     State(String name, Serializer<V> valueSerializer, TimeToLive<V> timeToLive) {
         if (name.isEmpty()) {
@@ -36,5 +36,13 @@ public abstract sealed class State<V> permits ValueState, CollectionState, Aggre
     /** Returns the time to live, or {@link #NO_EXPIRY}. */
     public final long getTtlMillis() {
         return timeToLive.millis();
+    }
+
+    /**
+     * Returns whether storage learns an entry's expiry only from a timer at that time. Such an entry outlasts the removal of its operator,
+     * whose timers wait. It costs a timer per write, and a second write.
+     */
+    public final boolean hasDeferredExpiry() {
+        return timeToLive.isDeferred();
     }
 }

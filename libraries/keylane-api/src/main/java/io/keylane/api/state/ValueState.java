@@ -18,4 +18,9 @@ public final class ValueState<V> extends State<V> {
     public ValueState<V> withTtl(Duration ttl, ToLongFunction<? super V> eventTimeMillis) {
         return new ValueState<>(getName(), getValueSerializer(), TimeToLive.fromDuration(ttl, eventTimeMillis));
     }
+
+    /** For joins and patterns; see {@link #hasDeferredExpiry}. */
+    public ValueState<V> withDeferredExpiry() {
+        return new ValueState<>(getName(), getValueSerializer(), timeToLive.deferExpiry());
+    }
 }

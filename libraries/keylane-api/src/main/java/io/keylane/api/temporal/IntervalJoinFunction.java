@@ -116,9 +116,11 @@ public final class IntervalJoinFunction<K, A, B, O> implements TwoInputFunction<
         Duration ttl = lateness.plusMillis(Math.max(0, maxOffset.toMillis()) + 1);
         return new Input<>(
                 MapState.declare(name + "-records", TimeKey.SERIALIZER, serializer)
-                        .withTtl(ttl, timeMillis),
+                        .withTtl(ttl, timeMillis)
+                        .withDeferredExpiry(),
                 ValueState.declare(name + "-extent", Serializers.forStrictRecord(Extent.class))
-                        .withTtl(ttl, Extent::getLatestTime),
+                        .withTtl(ttl, Extent::getLatestTime)
+                        .withDeferredExpiry(),
                 timeMillis,
                 minOffset.toMillis(),
                 maxOffset.toMillis());

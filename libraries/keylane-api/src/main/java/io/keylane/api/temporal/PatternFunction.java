@@ -45,7 +45,7 @@ public final class PatternFunction<K, T> implements KeyedFunction<K, T, List<T>>
                 .withTtl(
                         pattern.maxDuration.plusMillis(1),
                         partial -> eventTimeMillis.applyAsLong(
-                                partial.matches.get(0).get(0)));
+                                partial.matches.get(0).get(0))).withDeferredExpiry();
     }
 
     @Override

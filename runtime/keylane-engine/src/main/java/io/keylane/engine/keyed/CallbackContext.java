@@ -49,11 +49,18 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         } else {
             putValue(bound, key.valueKey, key.valueKey.length, value);
         }
+        if (state.hasDeferredExpiry()) {
+            setExpiryTimer(state, new byte[0], value);
+        }
     }
 
     @Override
     public <M, V> void put(MapState<M, V> state, M mapKey, V value) {
-        putValue(writeMapKey(state, mapKey), value);
+        BoundState<V> bound = writeMapKey(state, mapKey);
+        putValue(bound, value);
+        if (state.hasDeferredExpiry()) {
+            setExpiryTimer(state, bound.getMapKeySerializer().toBytes(mapKey), value);
+        }
     }
 
     @Override
@@ -361,13 +368,21 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
             services.watermarks.recordEntryTime(
                     Math.max(expiry, Long.MIN_VALUE + state.getTtlMillis()) - state.getTtlMillis());
         }
+        boolean awaitsTimer = state.hasDeferredExpiry() && ExpiryTimers.needsTimer(getInvocation(), expiry);
         Entries.writeCell(
                 beginEntry(storageKey, keyLength),
                 valueWriter.getArray(),
                 0,
                 valueWriter.getSize(),
-                bound.ttl().toCellExpiry(expiry));
+                bound.ttl().toCellExpiry(awaitsTimer ? State.NO_EXPIRY : expiry));
         checkGrowth();
+    }
+
+    private <V> void setExpiryTimer(State<V> state, byte[] mapKey, V value) {
+        long expiry = state.computeExpiry(value);
+        if (ExpiryTimers.needsTimer(getInvocation(), expiry)) {
+            setTimer(expiry, ExpiryTimers.formatTag(state, mapKey));
+        }
     }
 
     private ByteWriter beginEntry() {

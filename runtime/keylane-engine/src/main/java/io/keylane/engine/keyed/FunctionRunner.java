@@ -71,6 +71,9 @@ final class FunctionRunner {
         if (invocation.timerKey != null && invocation.key.operator.isOrphaned((Timer) invocation.input)) {
             return context -> context.countRecord(RecordOutcome.DROPPED);
         }
+        if (invocation.timerKey != null && ExpiryTimers.isExpiryTimer((Timer) invocation.input)) {
+            return ExpiryTimers.processTimer(invocation.key.operator, (Timer) invocation.input, reader);
+        }
         KeyedFunction<Object, Object, Object> function = invocation.key.operator.operation.function();
         return Objects.requireNonNull(
                 invocation.timerKey == null && !invocation.isProcessingTimer

@@ -145,6 +145,10 @@ public final class EntryParser {
         V value = line.readValue(Field.VALUE, json);
         json.getSerializer().write(value, valueWriter);
         checkSize(Field.VALUE, valueWriter.getSize(), Limits.MAX_VALUE_BYTES);
+        if (isExported && state.hasDeferredExpiry() && !line.hasField(Field.EXPIRY)) {
+            // The export has its timer.
+            return State.NO_EXPIRY;
+        }
         long declaredExpiry = ((State<V>) state).computeExpiry(value);
         long lineExpiry = line.hasField(Field.EXPIRY) ? line.readLong(Field.EXPIRY) : declaredExpiry;
         return isExported ? declaredExpiry : lineExpiry;
