@@ -38,7 +38,6 @@ class ScriptedKnownIssueIT {
             elastic-4, elastic/skip_refused_after_heap_exhaustion.py
             elastic-7, elastic/fatal_logged_record_blocks_commands.py
             elastic-8, elastic/rolling_sink_stalls_recovery.py
-            overload-3, overload/ordered_hot_key_blocks_all_keys.py
             listed-8, listed/unassigned_worker_resumes_stopped_job.py
             broadcast-8, broadcast/close_is_skipped.py
             gateway-12, gateway/missed_notice_fails_lookups.py

@@ -9,7 +9,10 @@ import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
+import io.keylane.api.state.StateFuture;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
@@ -273,6 +276,43 @@ class BackpressureScenarioTest {
         advanceWatermark(400 * TIMER_MILLIS);
 
         assertThat(measureLongestCheckpointGap(() -> callCount >= 400)).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void prefetchesReadsOfHotKeyBehindOrdering() {
+        var seenTexts = MapState.declare("seen-texts", Serializers.STRING, Serializers.LONG);
+        var function = new KeyedFunction<String, Event, String>() {
+            @Override
+            public List<State<?>> getStates() {
+                return List.of(seenTexts);
+            }
+
+            @Override
+            public Callback<String> processRecord(String key, Event event, StateReader reader) {
+                StateFuture<Long> stored = reader.read(seenTexts, event.text());
+                return context -> {
+                    context.put(seenTexts, event.text(), event.timeMillis());
+                    context.emit(event.text() + " " + stored.get());
+                };
+            }
+        };
+        cluster.operatorFactory =
+                events -> events.orderByEventTime(Event::timeMillis).process("operator", function);
+        int recordCount = 4000;
+        IntStream.range(0, recordCount)
+                .forEach(index -> cluster.input.appendRecord(0, new Event("hot", index, "text-" + index / 2)));
+        advanceWatermark(recordCount + 1);
+        startWorkers(1);
+        cluster.runUntil(() -> !cluster.getOutputs().isEmpty());
+
+        // With one round trip per text, it takes over 10 s.
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.getOutputs())
+                .filteredOn(output -> output.startsWith("text-"))
+                .isEqualTo(IntStream.range(0, recordCount)
+                        .mapToObj(index -> "text-" + index / 2 + " " + (index % 2 == 0 ? "null" : index - 1))
+                        .toList());
     }
 
     @KnownIssue("Timers that are set below the watermark precede the key's next record, and so the barrier.")

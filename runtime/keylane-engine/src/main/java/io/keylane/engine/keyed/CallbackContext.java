@@ -179,7 +179,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     @Override
     public void setTimer(long timeMillis, String tag) {
         changeTimer(timeMillis, tag, true);
-        if (getInvocation().timerKey != null) {
+        if (getInvocation().timerKey != null && !getInvocation().isShadow) {
             services.countOtherTimer();
         }
     }

@@ -158,6 +158,15 @@ final class KeyQueue {
         });
     }
 
+    void forEachEventTimer(Consumer<Invocation> action) {
+        if (firstTimer != null) {
+            action.accept(firstTimer);
+        }
+        if (laterTimers != null) {
+            laterTimers.values().forEach(action);
+        }
+    }
+
     /** Visits the records in order until {@code visitor} returns false, and returns the last one that it has accepted. */
     private @Nullable Invocation visitBlockedRecords(Predicate<Invocation> visitor) {
         Invocation accepted = firstRecord != null && visitor.test(firstRecord) ? firstRecord : null;

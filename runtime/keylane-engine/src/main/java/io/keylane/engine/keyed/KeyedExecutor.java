@@ -10,6 +10,7 @@ import io.keylane.engine.timer.TimerService;
 import io.keylane.stateclient.StateClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -245,10 +246,13 @@ public final class KeyedExecutor {
         }
     }
 
-    /** Lets a queued invocation run once the reads of its body have returned. */
-    void awaitReads(Invocation invocation) {
+    /** Lets a queued timer run once the reads of its body have returned. */
+    void awaitReads(Invocation timer) {
         loader.lookUpRequests();
-        scheduleIfNext(invocation);
+        scheduleIfNext(timer);
+        if (Objects.requireNonNull(timer.queue).isRunningAhead) {
+            runAhead.startTimerShadow(timer);
+        }
     }
 
     private void handleBlockedRecord(KeyQueue queue, Invocation record) {
@@ -292,6 +296,7 @@ public final class KeyedExecutor {
         if (runner.isPrefetchEnabled && !queue.isRunningAhead && owner.hasRecentRead()) {
             queue.isRunningAhead = true;
             queue.forEachBlockedRecord(runAhead::startShadow);
+            queue.forEachEventTimer(runAhead::startTimerShadow);
         }
     }
 

@@ -1,7 +1,8 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.graph.Operation;
+import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.temporal.OrderingFunction;
 import java.util.ArrayDeque;
 
 /**
@@ -31,17 +32,29 @@ final class RunAhead {
         if (record.isProcessingTimer) {
             return;
         }
-        Operation.Process<Object, Object, Object> operation = record.key.operator.operation;
-        Serializer<Object> serializer = operation.recordSerializer();
-        Object input = serializer.isImmutable() ? record.input : serializer.fromBytes(serializer.toBytes(record.input));
+        Serializer<Object> serializer = record.key.operator.operation.recordSerializer();
+        runShadow(
+                record,
+                serializer.isImmutable() ? record.input : serializer.fromBytes(serializer.toBytes(record.input)));
+    }
+
+    /** Only the timers of an ordering get a shadow. They stand for records, and run the function's body in a callback. */
+    void startTimerShadow(Invocation timer) {
+        if (OrderingFunction.isOrderingTimer((Timer) timer.input)) {
+            runShadow(timer, timer.input);
+        }
+    }
+
+    private void runShadow(Invocation original, Object input) {
         Invocation shadow = new Invocation(
-                record.key, record.epoch, input, record.partition, record.offset, Invocation.NO_SENDER, 0);
+                original.key, original.epoch, input, original.partition, original.offset, Invocation.NO_SENDER, 0);
         shadow.isShadow = true;
-        shadow.flowIndex = record.flowIndex;
-        shadow.setWatermark(record.watermark, record.expiryWatermark);
+        shadow.timerKey = original.timerKey;
+        shadow.flowIndex = original.flowIndex;
+        shadow.setWatermark(original.watermark, original.expiryWatermark);
         shadow.epoch.addPendingWork();
         pendingCount++;
-        runner.runBody(shadow, operation.keySerializer().fromBytes(record.key.bytes));
+        runner.runBody(shadow, original.key.operator.operation.keySerializer().fromBytes(original.key.bytes));
         awaitReads(shadow);
     }
 
