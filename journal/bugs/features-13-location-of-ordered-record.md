@@ -6,9 +6,11 @@
 
 **Fix.** The timer's tag ends with the location, which the engine then uses for failures, dead letters and counts. The ordering omits a skipped record. The coordinator accepts a covered offset if it is that of the last failure, in an ordered operator.
 
-**Left.** Records that 0.4.0 has stored have no location, and neither has a failure in a chained operator after the ordering. The last failure outlives its attempt, so a skip is also accepted, without effect, after the record has succeeded.
-`SkipScenarioTest.failsToSkipOrderedRecordThatFailsInChainedOperator` shows the chained case. The stored location cannot simply replace a timer's: `ReplayMarks` and `LargeRecordBudget` take that field for an offset that a rollback reads again.
+A chained operator gets the stored location in a separate field of the exchanged record. It cannot replace the timer's offset of -1: `ReplayMarks` and `LargeRecordBudget` take that field for an offset that a rollback reads again.
+The coordinator also accepts the failure of an operator that has an ordered predecessor. Both operators share each checkpoint, so the record still waits in the ordering.
 
-**Tests.** `SkipScenarioTest.skipsRecordThatFailsAfterOrderingHasStoredIt` and `TemporalOperatorTest.namesSourceLocationInDeadLetterOfStoredRecord`.
+**Left.** Records that 0.4.0 has stored have no location. The last failure outlives its attempt, so a skip is also accepted, without effect, after the record has succeeded.
 
-**Cost.** Each waiting record's timer has about 20 more bytes.
+**Tests.** `SkipScenarioTest.skipsRecordThatFailsAfterOrderingHasStoredIt` and `skipsOrderedRecordThatFailsInChainedOperator`, and `TemporalOperatorTest.namesSourceLocationInDeadLetterOfStoredRecord`.
+
+**Cost.** Each waiting record's timer has about 20 more bytes, and so has each output for a chained operator. Any other record of a chained job has one more.

@@ -1,7 +1,6 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -15,7 +14,6 @@ import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
-import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -88,17 +86,20 @@ class SkipScenarioTest {
         assertThat(cluster.getOutputs()).containsExactly("first", "before", "after");
     }
 
-    @KnownIssue("features-13: a timer's output has no offset, because flow control needs ascending ones.")
     @Test
-    void failsToSkipOrderedRecordThatFailsInChainedOperator() {
+    void skipsOrderedRecordThatFailsInChainedOperator() {
         cluster = new CustomJobCluster(new Echo(), 2, StorageSettings.DEFAULT);
         cluster.chainedFunction = new Echo();
         failAfterOrdering("chained exception");
         assertThat(cluster.getJobRecord().lifecycle().failure().operator()).startsWith("chained-");
-        CompletableFuture<SkippedRecord> response = skipRecord("input", 2);
+        assertThat(cluster.getJobRecord().lifecycle().failure().formatSkipCommand())
+                .isEqualTo("keylane skip input 0 2");
+        assertThat(skipRecord("input", 1)).isCompletedExceptionally();
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(response).isCompleted());
+        assertThat(skipRecord("input", 2)).isCompleted();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.getOutputs()).containsExactly("first", "before", "after");
     }
 
     /** A checkpoint covers the record with {@code failingText} at offset 2 before it runs. */

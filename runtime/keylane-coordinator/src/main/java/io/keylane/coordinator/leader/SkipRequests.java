@@ -4,10 +4,12 @@ import io.keylane.api.temporal.OrderingFunction;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.OperatorTiming;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -74,14 +76,17 @@ final class SkipRequests {
     private static boolean mayBeStored(JobRecord job, SkippedRecord record) {
         Failure failure = job.lifecycle().failure();
         return failure != null
-                && (!job.recoveryPoint().isAligned() || isOrdered(job, failure.operator()))
+                && (!job.recoveryPoint().isAligned() || followsOrdering(job, failure.operator()))
                 && failure.partition() == record.partition()
                 && failure.offset() == record.offset();
     }
 
-    private static boolean isOrdered(JobRecord job, String operator) {
+    private static boolean followsOrdering(JobRecord job, String operator) {
+        OperatorTiming timing = job.catalog().findTiming(operator);
+        Set<String> predecessors =
+                timing == null ? Set.of() : timing.predecessors().keySet();
         return job.storedCatalog().schemas().stream()
-                .anyMatch(schema -> schema.operator().equals(operator)
+                .anyMatch(schema -> (schema.operator().equals(operator) || predecessors.contains(schema.operator()))
                         && schema.state().equals(OrderingFunction.RECORDS_STATE_NAME));
     }
 }

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class FragmentOutput implements Fragment {
     static final int SINK_TAG = 0;
 
+    private static final byte[] NO_LOCATION = {};
+
     private final int index;
     private final JobGraph graph;
     private final StateCatalog catalog;
@@ -112,6 +114,8 @@ final class FragmentOutput implements Fragment {
                     operatorIndex,
                     cause == null ? sourcePartition : cause.getPartition(),
                     cause == null ? sourceOffset : cause.getOffset());
+            byte[] storedLocation = cause == null ? NO_LOCATION : cause.encodeStoredLocation();
+            writer.writeSizedBytes(storedLocation, 0, storedLocation.length);
             writer.endSized(start);
             writer.writeInt(encoder.getKeyHash());
             routedBytes += PendingBytes.countRecords(1, writer.getSize() - start);

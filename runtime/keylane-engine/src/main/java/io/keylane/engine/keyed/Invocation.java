@@ -107,7 +107,7 @@ public final class Invocation {
     @Nullable
     DeferredWork deferredWork;
 
-    /** The location of the stored record that this timer processes. */
+    /** The location of the stored record that this timer processes, or from which this record derives. */
     @Nullable
     RecordLocation storedLocation;
 
@@ -153,6 +153,15 @@ public final class Invocation {
 
     public void setOrigin(byte @Nullable [] recordOrigin) {
         origin = recordOrigin;
+    }
+
+    /** Returns no bytes without a stored location. */
+    public byte[] encodeStoredLocation() {
+        return (storedLocation == null ? "" : storedLocation.formatLocation()).getBytes(StandardCharsets.UTF_8);
+    }
+
+    public void setStoredLocation(@Nullable RecordLocation location) {
+        storedLocation = location;
     }
 
     public void setInputBytes(byte[] serializedInput) {

@@ -33,7 +33,7 @@ public record RecordLocation(String source, int partition, long offset) {
         return partition < 0 ? "" : partition + ":" + offset + ":" + source;
     }
 
-    static RecordLocation parseLocation(String text) {
+    public static RecordLocation parseLocation(String text) {
         if (text.isEmpty()) {
             return NONE;
         }

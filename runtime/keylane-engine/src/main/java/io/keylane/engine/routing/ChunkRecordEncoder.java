@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * record: operator index, key length, key, partition + 1, offset + 1, record length, record
  * </pre>
  *
- * The output of a timer has the partition and offset -1. In a chained job, the record's origin follows.
+ * The output of a timer has the partition and offset -1. In a chained job, the location of the stored record that such a timer has
+ * processed (sized) and the record's origin follow. Flow control needs offsets that a rollback reads again, so the location is separate.
  */
 public final class ChunkRecordEncoder {
     /** The key, then the record. */

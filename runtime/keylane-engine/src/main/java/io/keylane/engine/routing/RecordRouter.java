@@ -10,12 +10,15 @@ import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OperatorKey;
+import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.keyed.TimerDispatcher;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.message.ExchangeMessage;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serializes each keyed record into a chunk for the task that owns its key, and admits the records of chunks. A task's own
@@ -175,6 +178,7 @@ public final class RecordRouter {
         long offset = chunk.readVarLong() - 1;
         int recordLength = chunk.readVarInt();
         int recordOffset = chunk.skipBytes(recordLength);
+        RecordLocation storedLocation = hasOrigins ? readStoredLocation(chunk) : null;
         byte[] origin = hasOrigins ? chunk.readSizedBytes() : null;
         RecentKey recentKey = route.getRecentKey();
         OperatorKey operatorKey = recentKey.findKey(chunk.getArray(), keyOffset, keyLength);
@@ -185,7 +189,10 @@ public final class RecordRouter {
             key = key == null ? operation.keySerializer().read(reader) : key;
             input = operation.recordSerializer().read(reader.reset(chunk.getArray(), recordOffset, recordLength));
         } catch (Throwable exception) {
-            throw new OperatorException(operation.name(), operator.locateRecord(partition, offset), exception);
+            throw new OperatorException(
+                    operation.name(),
+                    storedLocation != null ? storedLocation : operator.locateRecord(partition, offset),
+                    exception);
         }
         if (operatorKey == null) {
             operatorKey = new OperatorKey(
@@ -199,10 +206,19 @@ public final class RecordRouter {
         Invocation invocation =
                 new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start);
         invocation.setOrigin(origin);
+        invocation.setStoredLocation(storedLocation);
         if (needsInputBytes(operation)) {
             invocation.setInputBytes(Arrays.copyOfRange(chunk.getArray(), recordOffset, recordOffset + recordLength));
         }
         window.addRecord(invocation, key);
+    }
+
+    private static @Nullable RecordLocation readStoredLocation(ByteReader chunk) {
+        int length = chunk.readVarInt();
+        return length == 0
+                ? null
+                : RecordLocation.parseLocation(
+                        new String(chunk.getArray(), chunk.skipBytes(length), length, StandardCharsets.UTF_8));
     }
 
     public long getRecordCount(int keyGroup) {
