@@ -17,9 +17,12 @@ An empty partition holds the watermark until its idle timeout. A failed preview 
 
 **Wrong guess.** Exempting only the history from the drift seemed enough. Another source would then pause at the limit, hold the proposal there, and pause the history.
 
-**Left.** An independent history on several tasks does not hold the watermark between its end and the next attempt. If the first live record has too high a time and is skipped later, another source can raise the watermark to that time (`UnreadPartitionTest.failsToIgnoreLiveRecordThatIsSkippedAfterIndependentHistory`).
-A partition that is added while an attempt reads up to an earlier boundary holds nothing until the workers discover it.
+**A skipped first record.** A previewed record with too high a time may be skipped later. The first fix let a task that read the whole history hold the watermark after its end, which left out a history on several tasks.
+There, an ended task cannot hold it: one that ends early would stop all windows, and with a drift limit the other tasks too. So each directive now has the source's highest checkpointed watermark, which bounds the previews
+in both cases. A stale bound only delays the watermark.
+
+**Left.** A partition that is added while an attempt reads up to an earlier boundary holds nothing until the workers discover it.
 
 **Test.** `UnreadPartitionTest`.
 
-**Cost.** One more reader per task, until each unread partition has shown a record. A job whose unread partition is empty and has no idle timeout fires no timer before the boundary. History beyond a live partition's first record is not limited by the drift. Not measured.
+**Cost.** One more reader per task, until each unread partition has shown a record. A job whose unread partition is empty and has no idle timeout fires no timer before the boundary. History beyond a live partition's first record is not limited by the drift. Before a boundary, the watermark trails by one checkpoint. Not measured.

@@ -2,7 +2,6 @@ package io.keylane.testing;
 
 import static io.keylane.testing.GraphJob.keyEvents;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.JobGraph;
@@ -18,12 +17,13 @@ import io.keylane.api.function.InvalidRecordException;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
 import io.keylane.testing.TestJob.Event;
-import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,25 +111,26 @@ class UnreadPartitionTest {
         assertThat(getOutput()).containsExactly(1L, 2L, 1L);
     }
 
-    @KnownIssue("features-4: only a task that reads all of a history holds the watermark after its end.")
     @Test
-    void failsToIgnoreLiveRecordThatIsSkippedAfterIndependentHistory() {
+    void ignoresLiveRecordThatIsSkippedAfterIndependentHistory() {
+        // Only the preview gets a record before the skip.
+        var liveRecordPermits = new AtomicInteger(1);
         startAttempt(graph -> {
             var history = new TopicSource(new long[][] {{1, 11}, {2, 12}}, List.of());
             history.isBounded = true;
-            Source<Event> live = new TopicSource(new long[][] {{900, 21, LAST_TIME_MILLIS}}, List.of());
+            var live = new TopicSource(new long[][] {{900, 21, LAST_TIME_MILLIS}}, List.of());
+            live.mayEmitRecord = () -> liveRecordPermits.getAndDecrement() > 0;
             Source<Event> other = new TopicSource(new long[][] {{LAST_TIME_MILLIS}}, List.of());
             return readTimed(graph, "hybrid", HybridSource.create(history, live, List.of(0L)))
                     .union(readTimed(graph, "other", other));
         });
+        assertThat(getOutput()).containsExactly(2L);
         cluster.skipRecord("hybrid", 2, 0);
+        liveRecordPermits.set(Integer.MAX_VALUE);
         restartJob();
         restartJob();
-        List<Long> output = getOutput();
 
-        assertThat(output).startsWith(2L, 2L);
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(output).containsExactly(2L, 2L, 1L));
+        assertThat(getOutput()).containsExactly(2L, 2L, 1L);
     }
 
     @Test
@@ -184,6 +185,7 @@ class UnreadPartitionTest {
         private final List<PartitionBoundary> boundaries;
         private ReaderAlignment alignment = ReaderAlignment.UNORDERED;
         private boolean isBounded;
+        private BooleanSupplier mayEmitRecord = () -> true;
 
         TopicSource(long[][] timesMillis, List<PartitionBoundary> boundaries) {
             this.timesMillis = timesMillis;
@@ -223,7 +225,8 @@ class UnreadPartitionTest {
                     for (int partition : offsets.keySet()) {
                         long offset = offsets.get(partition);
                         if (offset < Math.min(timesMillis[partition].length, limits.getOffsetLimit(partition))
-                                && !output.isPaused(partition)) {
+                                && !output.isPaused(partition)
+                                && mayEmitRecord.getAsBoolean()) {
                             offsets.put(partition, offset + 1);
                             output.emitRecord(
                                     partition, offset, new Event("key", timesMillis[partition][(int) offset]));

@@ -86,6 +86,11 @@ public record SourcePosition(
         return identity.equals(foundIdentity) || (foundIdentity.isEmpty() && hasEnded());
     }
 
+    /** Returns the watermark that the partition's records have caused, also after its end. */
+    public long getLastWatermark() {
+        return hasEnded() ? Objects.requireNonNullElse(finalWatermark, Long.MIN_VALUE) : watermark;
+    }
+
     /** Returns whether the partition is bounded and has no record from {@code offset} on. */
     public boolean hasEnded() {
         return watermark == Timer.END_OF_INPUT_MILLIS;

@@ -205,6 +205,7 @@ class LocalRecoveryScenarioTest extends Scenario {
                 directive.workerLeads(),
                 directive.isReplaying(),
                 directive.keepsTasks(),
-                directive.holdsReplay());
+                directive.holdsReplay(),
+                directive.sourceWatermarks());
     }
 }

@@ -137,6 +137,11 @@ final class ChainedTask implements TaskInput {
     }
 
     @Override
+    public void raiseSourceWatermarks(Map<String, Long> watermarks) {
+        callFragments(() -> fragments.forEach(fragment -> fragment.raiseSourceWatermarks(watermarks)));
+    }
+
+    @Override
     public void setPaused(boolean paused) {
         callFragments(() -> fragments.forEach(fragment -> fragment.setPaused(paused)));
     }

@@ -153,7 +153,6 @@ public final class SourceDriver {
                 }
             }
         }
-        input.readsWholeHistory = plan.readsHistory() && input.partitions.size() == plan.countReadPartitions(0);
         if (!input.partitions.isEmpty()) {
             inputs.add(input);
         }
@@ -242,10 +241,6 @@ public final class SourceDriver {
     public long getWatermark() {
         long watermark = unreadPositions.isEmpty() ? Exchange.NO_WATERMARK_INPUT : WatermarkEncoding.WITHOUT_EVENT_TIME;
         for (SourceInput input : inputs) {
-            if (input.determinesWatermark && input.readsWholeHistory) {
-                // Also after its end, since a command may yet skip a previewed live record.
-                watermark = WatermarkEncoding.combineWatermarks(watermark, input.highestWatermark);
-            }
             for (SourcePartition state : input.partitions.values()) {
                 if (input.determinesWatermark) {
                     watermark = WatermarkEncoding.combineWatermarks(watermark, state.encodeWatermark());
@@ -269,6 +264,10 @@ public final class SourceDriver {
             // that.
             watermarkAlignment.setJobWatermark(watermark);
         }
+    }
+
+    public void raiseSourceWatermarks(Map<String, Long> watermarks) {
+        unreadInputs.forEach(input -> input.raiseSourceWatermark(watermarks));
     }
 
     /** Returns the lowest {@link IdleLimit} of the task's partitions. Unread ones have one too, so that their previews raise no watermark. */

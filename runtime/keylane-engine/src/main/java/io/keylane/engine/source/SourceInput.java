@@ -31,9 +31,6 @@ final class SourceInput implements SourceOutput<Object> {
     /** Over all tasks. */
     int assignedPartitionCount;
 
-    /** Whether the task reads all of a history, whose live partitions follow in the next attempt. */
-    boolean readsWholeHistory;
-
     /** The highest watermark that a processed record has caused in {@code partitions}. */
     long highestWatermark = Long.MIN_VALUE;
 

@@ -8,7 +8,6 @@ import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +60,7 @@ final class SourcePartition {
                 .toArray();
         offset = start.offset();
         generation = start::generation;
-        raiseWatermark(
-                start.hasEnded()
-                        ? Objects.requireNonNullElse(start.finalWatermark(), Long.MIN_VALUE)
-                        : start.watermark());
+        raiseWatermark(start.getLastWatermark());
         hasEnded = start.hasEnded();
     }
 

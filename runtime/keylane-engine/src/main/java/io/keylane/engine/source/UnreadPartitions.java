@@ -46,6 +46,9 @@ final class UnreadPartitions implements SourceOutput<Object> {
     /** The lowest watermark that a finished preview permits. */
     private long previewLimit = WatermarkEncoding.NO_IDLE_LIMIT;
 
+    /** The highest that a checkpointed record of the source has caused. It bounds a preview, whose record a command may yet skip. */
+    private long sourceWatermark = Long.MIN_VALUE;
+
     private @Nullable SourceReader<Object> reader;
     private boolean isClosed;
 
@@ -90,7 +93,9 @@ final class UnreadPartitions implements SourceOutput<Object> {
 
     /** Returns the highest watermark of the job that these partitions permit. See {@link IdleLimit}. */
     long advanceLimit(long proposedWatermark) {
-        long limit = previewLimit;
+        long limit = previewLimit == WatermarkEncoding.NO_IDLE_LIMIT
+                ? previewLimit
+                : Math.min(previewLimit, sourceWatermark);
         for (SourcePartition state : pendingPartitions.values()) {
             limit = Math.min(
                     limit,
@@ -99,6 +104,10 @@ final class UnreadPartitions implements SourceOutput<Object> {
                             : state.advanceIdleLimit(reader, proposedWatermark));
         }
         return limit;
+    }
+
+    void raiseSourceWatermark(Map<String, Long> watermarksBySource) {
+        sourceWatermark = Math.max(sourceWatermark, watermarksBySource.getOrDefault(operation.name(), Long.MIN_VALUE));
     }
 
     void close() {

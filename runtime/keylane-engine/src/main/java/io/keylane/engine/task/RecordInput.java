@@ -11,6 +11,7 @@ import io.keylane.engine.source.IdlePartitions;
 import io.keylane.engine.source.SourceDriver;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.Map;
 
 /**
  * The path of records from a task's sources and from the exchange to its executor.
@@ -137,6 +138,10 @@ final class RecordInput {
 
     void proposeWatermark(long watermark) {
         sources.proposeWatermark(watermark);
+    }
+
+    void raiseSourceWatermarks(Map<String, Long> watermarks) {
+        sources.raiseSourceWatermarks(watermarks);
     }
 
     void grantCredit(int flowIndex, long byteCount) {

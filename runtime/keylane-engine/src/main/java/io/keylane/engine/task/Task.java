@@ -6,6 +6,7 @@ import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +79,11 @@ public final class Task implements TaskInput, ExchangeReceiver {
     public void receiveProposedWatermark(long watermark) {
         parts.input.proposeWatermark(watermark);
         scheduleRound();
+    }
+
+    @Override
+    public void raiseSourceWatermarks(Map<String, Long> watermarks) {
+        parts.input.raiseSourceWatermarks(watermarks);
     }
 
     @Override

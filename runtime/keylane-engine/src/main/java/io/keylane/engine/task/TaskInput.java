@@ -3,6 +3,7 @@ package io.keylane.engine.task;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.protocol.KeyReport;
 import java.util.List;
+import java.util.Map;
 
 /** What a worker tells a task. Each method must be called on the task's loop. */
 public interface TaskInput {
@@ -15,6 +16,9 @@ public interface TaskInput {
     ExchangeReceiver getReceiver(int exchangeIndex);
 
     void completeCheckpoint(long epoch);
+
+    /** Passes, by source, the highest watermark of a partition at a completed checkpoint. */
+    void raiseSourceWatermarks(Map<String, Long> watermarks);
 
     /** Pauses or resumes sources, timers and the return of input credit. Barriers and received records continue. */
     void setPaused(boolean isPaused);

@@ -170,6 +170,9 @@ final class Attempt {
             completeEpochs(directive.getCommittedEpoch(workerIndex));
             getExchange(0).raiseCommittedEpochs(directive::getCommittedEpoch);
         }
+        if (!directive.sourceWatermarks().isEmpty()) {
+            components.tasks.forEach(task -> task.raiseSourceWatermarks(directive.sourceWatermarks()));
+        }
         getExchange(0).alignEpochs(isReplaying ? directive.triggeredEpoch() : directive.alignedEpoch());
         triggerEpochs(directive.triggeredEpoch());
     }

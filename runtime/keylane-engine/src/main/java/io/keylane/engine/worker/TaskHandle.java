@@ -13,6 +13,7 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +103,10 @@ final class TaskHandle {
 
     void completeCheckpoint(long epoch) {
         callTask(target -> target.completeCheckpoint(epoch), false);
+    }
+
+    void raiseSourceWatermarks(Map<String, Long> watermarks) {
+        callTask(target -> target.raiseSourceWatermarks(watermarks), false);
     }
 
     void setPaused(boolean isPaused) {

@@ -7,6 +7,7 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +98,8 @@ final class WarmUp {
                         new int[0],
                         false,
                         false,
-                        false),
+                        false,
+                        Map.of()),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

@@ -125,7 +125,8 @@ final class ScriptedCoordinator implements MessageHandler {
                                 new int[0],
                                 false,
                                 false,
-                                false));
+                                false,
+                                Map.of()));
                 sendMessage(senderName, assignment);
             }
         }

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -207,7 +208,7 @@ class WorkerTest {
         coordinator.sendMessage(
                 "worker-0",
                 new ControlMessage.WorkerDirective(
-                        1, 0, 1, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0], false, false, false));
+                        1, 0, 1, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0], false, false, false, Map.of()));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);
@@ -233,7 +234,20 @@ class WorkerTest {
                 .handleMessage(
                         "coordinator",
                         new ControlMessage.WorkerDirective(
-                                0, 0, 0, 0, CheckpointId.INITIAL, false, 0, "", 0, new int[0], false, false, false));
+                                0,
+                                0,
+                                0,
+                                0,
+                                CheckpointId.INITIAL,
+                                false,
+                                0,
+                                "",
+                                0,
+                                new int[0],
+                                false,
+                                false,
+                                false,
+                                Map.of()));
         coordinator.historyId = 7;
         coordinator.triggeredEpoch = 1;
         cluster.runFor(SETTLE_TIME);

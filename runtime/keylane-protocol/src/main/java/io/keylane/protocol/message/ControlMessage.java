@@ -491,6 +491,7 @@ public sealed interface ControlMessage extends Message {
      * @param isReplaying whether records wait in the exchange log of an earlier attempt, so that sources must not run
      * @param keepsTasks whether the receiver continues its tasks of the previous attempt, once it has the assignment
      * @param holdsReplay whether the replay waits for the attempt's first commit
+     * @param sourceWatermarks for each source with a boundary ahead, the highest watermark of a partition at {@code completed}
      */
     record WorkerDirective(
             long term,
@@ -505,7 +506,8 @@ public sealed interface ControlMessage extends Message {
             int[] workerLeads,
             boolean isReplaying,
             boolean keepsTasks,
-            boolean holdsReplay)
+            boolean holdsReplay,
+            Map<String, Long> sourceWatermarks)
             implements ControlMessage {
         public long getCommittedEpoch(int workerIndex) {
             return completed.epoch() + (workerLeads.length == 0 ? 0 : workerLeads[workerIndex]);

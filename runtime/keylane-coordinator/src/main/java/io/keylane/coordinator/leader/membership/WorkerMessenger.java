@@ -4,11 +4,14 @@ import io.keylane.coordinator.leader.context.LeaderContext;
 import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AttemptRole;
 import io.keylane.protocol.message.ControlMessage.Dismissal;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.WarmUpAssignment;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +104,22 @@ public final class WorkerMessenger {
                                 && job.attempt().isContinuation()
                                 && !job.hasAttemptCompletedCheckpoint()
                                 && session.isMemberOf(job),
-                        job != null && job.isReplayHeld()));
+                        job != null && job.isReplayHeld(),
+                        job == null ? Map.of() : computeSourceWatermarks(job)));
+    }
+
+    private static Map<String, Long> computeSourceWatermarks(JobRecord job) {
+        Map<String, Long> watermarks = new LinkedHashMap<>();
+        job.attempt().alignments().forEach((source, plan) -> {
+            if (!plan.boundaries().isEmpty()) {
+                watermarks.put(
+                        source,
+                        job.recoveryPoint().positions().stream()
+                                .filter(position -> position.source().equals(source))
+                                .mapToLong(SourcePosition::getLastWatermark)
+                                .reduce(Long.MIN_VALUE, Math::max));
+            }
+        });
+        return watermarks;
     }
 }
