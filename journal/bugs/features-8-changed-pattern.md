@@ -8,8 +8,17 @@
 
 Refusing a changed pattern is impossible, since predicates have no identity.
 
-**Left.** Records between two steps are not stored, so they cannot be tested against a changed exclusion. `upgrades.md` says so, and `TemporalOperatorTest.failsToDiscardPartialMatchThatChangedExclusionForbids` shows it.
+**A changed exclusion** needs the records between two steps, so the pattern now stores each one that passes an exclusion. A pattern with an exclusion no longer filters its input, because a later version may forbid any record.
+The state has a random id of the function's instance. Another instance tests the stored records once, before the key's next record.
 
-**Tests.** `TemporalOperatorTest.continuesOnlyPartialMatchesThatFitChangedPattern` and `discardsPartialMatchThatAddedExclusionHasNotTested`.
+Rejected without building them:
 
-**Cost.** Each record tests its key's stored records again. Two more bytes per key, and one per exclusion.
+- Ending all partial matches with an exclusion when the job's code changes. Each unrelated upgrade would lose valid matches.
+- Testing a match when it completes. An invalid one could meanwhile replace a valid one of the same length, and a hot key would wait for a scan per match.
+
+**Left.** Release 0.4.0 stored no such records. A version without any exclusion still filters its input, so those records are unknown if a later one restores an exclusion within the pattern's duration. `upgrades.md` has both.
+
+**Tests.** `TemporalOperatorTest`: `continuesOnlyPartialMatchesThatFitChangedPattern`, `discardsPartialMatchThatAddedExclusionHasNotTested`, `testsEarlierRecordsAgainstChangedExclusion` and `testsLongSequenceAgainstChangedExclusion`.
+
+**Cost.** Each record tests its key's stored records again. A key has about 5 to 15 more bytes, and one per stored record.
+A pattern with an exclusion exchanges and orders all records, and counts the late ones among them. It stores those that pass an exclusion, and scans them once per key and restart.

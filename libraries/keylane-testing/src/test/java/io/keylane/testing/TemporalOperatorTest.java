@@ -1,7 +1,6 @@
 package io.keylane.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.keylane.api.DataStream;
 import io.keylane.api.JobGraph;
@@ -18,7 +17,6 @@ import io.keylane.api.state.State;
 import io.keylane.api.temporal.JoinInterval;
 import io.keylane.api.temporal.SequencePattern;
 import io.keylane.testing.RandomInput.Payment;
-import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +33,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TemporalOperatorTest {
@@ -210,18 +209,42 @@ class TemporalOperatorTest {
                 .isEmpty();
     }
 
-    @KnownIssue("features-8: the records between two steps are not stored, and predicates cannot be compared.")
-    @Test
-    void failsToDiscardPartialMatchThatChangedExclusionForbids() {
+    @ParameterizedTest(name = "{0} -> {1}")
+    @CsvSource({"8, 9, 0", "8, 7, 1", "8, 8, 1"})
+    void testsEarlierRecordsAgainstChangedExclusion(int oldAmount, int newAmount, int matchCount) {
         IntFunction<SequencePattern<Payment>> createVersion = excludedAmount -> createPattern(1)
                 .excludeRecords(payment -> payment.amount() == excludedAmount)
                 .addSteps(2, payment -> payment.amount() == 1)
                 .addStep(payment -> payment.amount() == 2)
                 .build();
-        List<Ids> matches = matchThroughUpgrade(createVersion.apply(8), createVersion.apply(9));
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(matches).isEmpty());
+        assertThat(matchThroughUpgrade(createVersion.apply(oldAmount), createVersion.apply(newAmount)))
+                .hasSize(matchCount);
+    }
+
+    /** The forbidden record is on the third page of those that follow the match's last step. */
+    @ParameterizedTest(name = "excludedAmount={0}")
+    @CsvSource({"700, 0", "900, 1"})
+    void testsLongSequenceAgainstChangedExclusion(int excludedAmount, int matchCount) {
+        IntFunction<GraphJob> createVersion = amount -> createJob(graph -> readPayments(graph, "payments")
+                .matchPattern(
+                        "card",
+                        createPattern(1)
+                                .excludeRecords(payment -> payment.amount() == amount)
+                                .addStep(payment -> payment.amount() == 800)
+                                .build(),
+                        Payment::timeMillis)
+                .map(Ids::fromPayments));
+        JobHarness harness = JobHarness.builder(createVersion.apply(0)).start();
+        IntStream.range(1, 800)
+                .forEach(index -> harness.addRecords("payments", new Payment(index, "card", index, index)));
+        harness.advanceEventTime(800);
+
+        harness.upgradeJob(createVersion.apply(excludedAmount));
+        harness.addRecords("payments", new Payment(800, "card", 900, 800));
+        harness.endInput();
+
+        assertThat(harness.getOutput(Ids.class)).hasSize(matchCount);
     }
 
     private static SequencePattern.Builder<Payment> createPattern(int... amounts) {

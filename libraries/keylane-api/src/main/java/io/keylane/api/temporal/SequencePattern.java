@@ -46,10 +46,13 @@ public final class SequencePattern<T> {
         return new Builder<>(maxDuration);
     }
 
-    /** Returns whether {@code record} can extend or prevent a match. */
+    /** Returns whether {@code record} can extend or prevent a match. Any record may do so if a later version changes an exclusion. */
     public boolean dependsOnRecord(T record) {
+        if (!exclusionIndexes.isEmpty()) {
+            return true;
+        }
         for (Step<T> step : steps) {
-            if (step.condition.test(record) || step.exclusion.test(record)) {
+            if (step.condition.test(record)) {
                 return true;
             }
         }
