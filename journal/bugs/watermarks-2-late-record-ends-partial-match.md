@@ -8,8 +8,8 @@
 
 **Failed attempt.** The first test's late record fitted no step, so a filter removed it and the test passed.
 
-**Left.** An export of 0.4.0 has no cleanup watermark for a pattern. Upgrade before an export whose key group count will change.
+**An export of 0.4.0** has no cleanup watermark for a pattern, but has that of each key group. If another key group count lowers those, the import derives it from the highest.
 
-**Test.** `TimerBurstOrderTest.keepsPartialMatchOfKeyThatWasAheadOfMergedKeyGroups`.
+**Tests.** `TimerBurstOrderTest.keepsPartialMatchOfKeyThatWasAheadOfMergedKeyGroups` and `ExportHeaderTest.derivesCleanupWatermarkOfPatternForMergedKeyGroups`.
 
 **Cost.** One more watermark per pattern in checkpoints and exports.

@@ -1,5 +1,7 @@
 package io.keylane.transfer.state;
 
+import io.keylane.api.JobGraph;
+import io.keylane.api.graph.Operation;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.EventTimeState.Kind;
 import io.keylane.protocol.EventTimeState.OperatorEntry;
@@ -68,6 +70,36 @@ final class ExportedWatermarks {
             }
         }
         return state.withReadTimes(header.readTimes());
+    }
+
+    /**
+     * Adds the cleanup watermarks that an earlier release has not exported, as for a pattern, if merged key groups have lowered an operator's
+     * watermark.
+     */
+    static EventTimeState addCleanupWatermarks(ExportHeader header, JobGraph graph, EventTimeState exported) {
+        long[] keyGroupWatermarks = readKeyGroupWatermarks(header);
+        EventTimeState state = exported;
+        for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
+            OperatorTime operator = header.findOperator(process.name());
+            if (operator == null || operator.cleanupWatermarks() != null) {
+                continue;
+            }
+            long maxWatermark = LongStream.concat(
+                            streamWatermarks(header.keyGroupWatermarks()), streamWatermarks(operator.watermarks()))
+                    .reduce(Long.MIN_VALUE, Math::max);
+            boolean isLowered = IntStream.range(0, keyGroupWatermarks.length)
+                    .allMatch(keyGroup -> exported.getEffectiveWatermark(process.name(), keyGroup, keyGroupWatermarks)
+                            < maxWatermark);
+            long cleanupWatermark = process.function().getCleanupWatermark(maxWatermark);
+            if (isLowered
+                    && cleanupWatermark != Long.MIN_VALUE
+                    && header.listDeclaredOperators().contains(process.name())) {
+                long[] watermarks = new long[keyGroupWatermarks.length];
+                Arrays.fill(watermarks, cleanupWatermark);
+                state = state.raiseWatermarks(new OperatorEntry(process.name(), Kind.CLEANUP, watermarks));
+            }
+        }
+        return state;
     }
 
     /** Returns no element for an absent list. */

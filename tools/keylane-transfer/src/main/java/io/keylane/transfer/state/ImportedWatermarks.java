@@ -47,7 +47,8 @@ public final class ImportedWatermarks {
         isExtended = new OperatorChanges(header, graph).needsCatchUp(positions, minWatermark);
 
         long[] keyGroupWatermarks = ExportedWatermarks.readKeyGroupWatermarks(header);
-        EventTimeState eventTime = ExportedWatermarks.readEventTime(header);
+        EventTimeState eventTime =
+                ExportedWatermarks.addCleanupWatermarks(header, graph, ExportedWatermarks.readEventTime(header));
         if (isExtended) {
             eventTime = eventTime.keepWatermarks(header.listDeclaredOperators(), keyGroupWatermarks);
             Arrays.fill(keyGroupWatermarks, Long.MIN_VALUE);

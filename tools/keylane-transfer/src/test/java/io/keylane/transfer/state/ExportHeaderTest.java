@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.temporal.SequencePattern;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.EventTimeState.Kind;
 import io.keylane.protocol.EventTimeState.OperatorEntry;
@@ -20,6 +22,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +54,30 @@ class ExportHeaderTest {
     @Test
     void keepsWatermarksOfOperatorsThatAreAhead() throws IOException {
         assertThat(importHeader(header)).usingRecursiveComparison().isEqualTo(RUNNING);
+    }
+
+    /** Release 0.4.0 exported none. */
+    @ParameterizedTest(name = "keyGroupCount={0}")
+    @CsvSource({"3, 850", "2, " + Long.MIN_VALUE})
+    void derivesCleanupWatermarkOfPatternForMergedKeyGroups(int keyGroupCount, long expectedWatermark)
+            throws IOException {
+        JobGraph job = new JobGraph();
+        addSource(job, "input")
+                .keyBy(time -> time, Serializers.LONG, Serializers.LONG)
+                .matchPattern(
+                        "pattern",
+                        SequencePattern.<Long>builder(Duration.ofSeconds(1))
+                                .addSteps(2, time -> true)
+                                .build(),
+                        time -> time);
+        var watermarks = new JobWatermarks(List.of(ACTIVE), new long[] {800, 850}, new EventTimeState(List.of(), 1500));
+        ObjectNode edited = exportHeader(createCatalog(job), watermarks).put("key_group_count", keyGroupCount);
+
+        JobWatermarks imported = importWatermarks(directory, edited, job, ImportOptions.DEFAULT);
+
+        assertThat(imported.keyGroupWatermarks()).startsWith(800);
+        assertThat(imported.eventTime().getWatermark("pattern", Kind.CLEANUP, 0))
+                .isEqualTo(expectedWatermark);
     }
 
     @Test
