@@ -31,5 +31,15 @@ and `ExportedRollingStatesTest.marksExactlyTheExpiredInputThroughUpgradesAndImpo
 Some right values are now incomplete for one longest window: those of all keys after a lowered watermark, and those of a state whose operator gains a source that it does not store.
 After another keyed operator, timers emit times that no source has had, so a lowered watermark marks all times that the wrong one had expired.
 
-**Limits.** The times of a source without `withEventTime` are bounded only by the clock and the permitted lead, and records that a filter removes before `withEventTime` are not recorded.
-Release 0.4.0 stored no read times and exported no TTL. For its input the former estimate remains, and the importing version's TTL stands for the exported one.
+**An export of 0.4.0** (rolling-1) has no TTL in its header, and at first the importing version's stood for it. But each head has its expiry and its latest time, which give the exported TTL (`ExportedTtls`).
+A state without any line counts as expired up to the watermark. The import reads the export up to the first head of each rolling state before it starts.
+`ExportedRollingStatesTest.marksExpiredInputOfEarlierReleaseByExportedTtl` and `marksAllInputOfEarlierReleaseIfStateHasNoEntry` replace the test of the former estimate.
+
+**No fix exists** for two cases, which are now in `guarantees.md` and `upgrades.md`:
+
+- A record that reaches no `withEventTime`. The function that gives its time is part of the later version, so the job never computes it. Two jobs whose inputs differ only in that time have equal checkpoints, but
+  different right answers. "Incomplete" is right for both only if it holds for ever, for each state that is added to such a source. A backfill does read those records. The clock and the permitted lead bound all others.
+- An export of 0.4.0 after a longer window, before that has filled. Its entries and expiry times equal those of a job that always had the long window, and whose input began at the oldest entry.
+  "Incomplete" would be wrong for each such younger job, for up to a whole window.
+
+For the input of 0.4.0, which stored no read times, the estimate from watermarks remains.

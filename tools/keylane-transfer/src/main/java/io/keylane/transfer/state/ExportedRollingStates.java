@@ -95,7 +95,12 @@ public final class ExportedRollingStates {
      * header that an application has written has no checkpoint, and declares its states complete.
      */
     public static StateCatalog markMissedInput(
-            ExportHeader header, JobGraph graph, StateCatalog catalog, ImportOptions options, long nowMillis) {
+            ExportHeader header,
+            ExportedTtls ttls,
+            JobGraph graph,
+            StateCatalog catalog,
+            ImportOptions options,
+            long nowMillis) {
         Map<String, Entry> entries = Objects.requireNonNullElse(header.rollingStates(), Map.of());
         var watermarks = new JobWatermarks(
                 header.toPositions(),
@@ -107,9 +112,8 @@ public final class ExportedRollingStates {
             if (entry == null || schema.missedInput() == null) {
                 return schema;
             }
-            // Release 0.4.0 exported neither its sources nor its TTL, for which the importing version's stands.
-            long expiredTime = entry.sources == null && entry.maxExpiredEventTime == null
-                    ? watermarks.computeMaxExpiredEventTime(schema)
+            long expiredTime = lacksExpiredTime(header, schema)
+                    ? watermarks.computeMaxExpiredEventTime(schema, ttls.getTtlMillis(schema))
                     : Objects.requireNonNullElse(entry.maxExpiredEventTime, Long.MIN_VALUE);
             return MissedInputTracker.markExpiredInput(
                     catalog, applyEntry(schema, entry), watermarks, expiredTime, maxWatermark);
@@ -125,6 +129,13 @@ public final class ExportedRollingStates {
                             return header.checkpoint() == null ? MissedInput.NONE : null;
                         },
                         graph.listSourceNames());
+    }
+
+    /** Returns whether release 0.4.0 has exported the rolling state. It listed neither its sources nor what had expired. */
+    static boolean lacksExpiredTime(ExportHeader header, StateSchema schema) {
+        Map<String, Entry> entries = Objects.requireNonNullElse(header.rollingStates(), Map.of());
+        Entry entry = schema.missedInput() == null ? null : entries.get(formatName(schema));
+        return entry != null && entry.sources == null && entry.maxExpiredEventTime == null;
     }
 
     private static StateSchema applyEntry(StateSchema schema, Entry entry) {

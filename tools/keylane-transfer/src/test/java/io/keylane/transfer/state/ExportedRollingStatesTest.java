@@ -98,12 +98,20 @@ class ExportedRollingStatesTest {
         }
     }
 
-    @Test
-    void marksExpiredInputOfEarlierReleaseByImportedTtl() throws IOException {
-        ObjectNode header = TestExports.exportHeader(TestExports.createCatalog(ROLLING_JOB), WATERMARKS);
-        header.putObject("rolling_states").putObject("op/features");
+    /** The head has a record at 450, and the importing version a TTL of 1000 ms. */
+    @ParameterizedTest(name = "exportedTtlMillis={0}")
+    @ValueSource(longs = {100, 1000, 3000})
+    void marksExpiredInputOfEarlierReleaseByExportedTtl(long ttlMillis) throws IOException {
+        String line = "{'operator':'op','key':1,'state':'features','value':'AcIDAgE=','expiry':%d}"
+                .formatted(450 + ttlMillis - 1);
 
-        assertThat(computeMaxMissedTime(importState(header))).isEqualTo(500 - 1000 + 1);
+        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease() + "\n" + line)))
+                .isEqualTo(500 - ttlMillis + 1);
+    }
+
+    @Test
+    void marksAllInputOfEarlierReleaseIfStateHasNoEntry() throws IOException {
+        assertThat(computeMaxMissedTime(importState(exportAsEarlierRelease()))).isEqualTo(500);
     }
 
     @Test
@@ -181,7 +189,13 @@ class ExportedRollingStatesTest {
         return TestExports.exportHeader(TestExports.createCatalog(TestExports.createJob()), WATERMARKS);
     }
 
-    private StateSchema importState(ObjectNode header) throws IOException {
+    private static ObjectNode exportAsEarlierRelease() {
+        ObjectNode header = TestExports.exportHeader(TestExports.createCatalog(ROLLING_JOB), WATERMARKS);
+        header.putObject("rolling_states").putObject("op/features");
+        return header;
+    }
+
+    private StateSchema importState(Object header) throws IOException {
         try (ExportFiles export = TestExports.openExport(directory, header, ROLLING_JOB, ImportOptions.DEFAULT)) {
             return export.getCatalog().schemas().get(export.getCatalog().getStateId("op", "features"));
         }
