@@ -13,4 +13,20 @@ the two, and stage requests name the last commit. This doubles the reads during 
 | Only remember later checkpoints of other replicas | A full partition hides those replicas. |
 | Also require that neither replica has a staged segment | An outage under load nearly always leaves one. |
 
-**Limit:** two replicas may have staged a checkpoint whose commit neither has received. An answer then lacks it, and the job is stalled. The quorum is that of the last known placement.
+A staged checkpoint whose commit neither replica has received was fixed as gateway-11.
+
+## An outdated placement
+
+The quorum is that of the last known placement. One move suffices to defeat it: the gateway, the old replica and a second one lose the cluster after the joint checkpoint, and the third commits with the new one.
+`LookupScenarioTest.failsBesideReplicasOfOutdatedPlacement` shows it.
+
+**Fix:** a move becomes joint only once two old replicas have reported the placement that names it. So any two include one that knows of it. A replica gives no final result to a gateway with an earlier placement,
+and a gateway accepts none for a shard that it knows to be moving.
+
+| Rejected, not built | Reason |
+|---|---|
+| Require all three replicas | One lost storage node would end lookups during an outage of the coordinators. |
+| Record the placement version of stage requests | A worker can stage a segment before it learns the placement under which it commits. |
+| Let the move's end wait for the two reports | A replica that fails after the joint checkpoint would block the move that restores the quorum. |
+
+**Cost:** without a leader, the keys of moving shards get 503, and all keys do if the gateway has missed a placement. A move can wait one more report of the storage nodes.

@@ -25,6 +25,6 @@ unless `worker.show-exception-messages` is set. It applies to the errors of a jo
 A worker hid that message, but not a `LinkageError`'s. Both now mask each `Throwable`. And arguments that were joined by spaces showed the short value of `--pin 739`.
 A short value is now also replaced beside its option or an adjacent argument, with any delimiter of up to 4 characters. Treating each space as a separator would garble "Expected 1 argument" again.
 
-**What remains.** A value that the job transforms before it quotes it, and one of up to 3 characters that stands alone and unquoted in a sentence. Once a job runs, Keylane's connectors name their paths, topics and addresses.
+**What remains.** [gateway-13](gateway-13-transformed-argument.md) covers transformed values. A value of up to 3 characters that stands alone and unquoted in a sentence. Once a job runs, Keylane's connectors name their paths, topics and addresses.
 
 **Tests.** `ArgumentMaskTest`, `JobsTest.masksArgumentsUnlessTheyAreShown` and `masksArgumentsInAnyThrowable`, `WorkerRoleTest.masksArgumentsInError`, `UsageErrorTest.masksValuesThatMayBeJobArguments`.

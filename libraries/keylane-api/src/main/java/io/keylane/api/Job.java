@@ -13,7 +13,7 @@ public interface Job {
      * <p>Each task builds its own graph, so a function created here is used by one thread only. Equal
      * {@code arguments} must give equal graphs.
      *
-     * @throws IllegalArgumentException if {@code arguments} are invalid; the message is shown to the user
+     * @throws IllegalArgumentException if {@code arguments} are invalid; the user sees the constant text of the message
      */
     void defineGraph(JobGraph graph, List<String> arguments);
 

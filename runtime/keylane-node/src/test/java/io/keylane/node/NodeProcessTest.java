@@ -14,6 +14,7 @@ import io.keylane.node.config.ConfigurationFile;
 import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
+import io.keylane.node.security.ConnectionLimiter;
 import io.keylane.node.security.UntrustedClients;
 import io.keylane.node.transport.NetworkFaults;
 import io.keylane.protocol.message.RaftMessage;
@@ -25,6 +26,8 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -184,6 +187,74 @@ class NodeProcessTest {
                 assertThatThrownBy(() -> getStatusCode(node, "/health", token, outsider))
                         .isInstanceOf(IOException.class);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"READER, 403, 403", "WORKER, 200, 403", "ADMIN, 200, 200"})
+    void permitsAdminRoutesByRoleOfCertificate(Role role, int metricsStatusCode, int otherStatusCode) throws Exception {
+        ClusterCredentials client = issueCredentials("client", role);
+        String derivedKey =
+                issueCredentials("node", Role.STORAGE).listAdminKeys().get(0);
+        try (NodeProcess node =
+                startNode("cluster.tls=true", "cluster.security-directory=" + directory.resolve("node"))) {
+            SSLSocketFactory factory = client.loadTlsContexts().createSocketFactory();
+
+            assertThat(getStatusCode(node, "/metrics", client.getMonitorToken(), factory))
+                    .isEqualTo(metricsStatusCode);
+            assertThat(getStatusCode(node, "/echo?text=a", derivedKey, factory)).isEqualTo(otherStatusCode);
+        }
+    }
+
+    private ClusterCredentials issueCredentials(String name, Role role) {
+        ClusterAuthority.issueCredentials(
+                securityDirectory,
+                directory.resolve(name),
+                name,
+                List.of(),
+                new CertificateScope(Set.of(role), List.of()));
+        return ClusterCredentials.load(directory.resolve(name));
+    }
+
+    /** The bytes of the last case exceed their limit before the connections do. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "true, 60000"})
+    void closesOldestUnauthenticatedConnection(boolean isAdminPort, int bodyBytes) throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try (NodeProcess node = startNode()) {
+            int port = isAdminPort
+                    ? node.getAdminPort()
+                    : node.getEnvironment().getEndpoint().port();
+            int limit = bodyBytes == 0
+                    ? ConnectionLimiter.MAX_NODE_HANDSHAKE_COUNT
+                    : ConnectionLimiter.MAX_UNAUTHENTICATED_BYTES / bodyBytes;
+            while (sockets.size() <= limit + 8) {
+                Socket socket = new Socket(NetUtil.LOCALHOST4, port);
+                sockets.add(socket);
+                if (bodyBytes > 0) {
+                    socket.getOutputStream()
+                            .write(("POST /echo HTTP/1.1\r\nContent-Length: 65000\r\n\r\n" + "a".repeat(bodyBytes))
+                                    .getBytes(StandardCharsets.UTF_8));
+                }
+            }
+
+            assertThat(AdminClient.create(securityDirectory, false).isHealthy(getTarget(node.getAdminPort())))
+                    .isTrue();
+            assertThat(sockets.stream().limit(8)).anyMatch(NodeProcessTest::isClosedBeforeHandshakeTimeout);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private static boolean isClosedBeforeHandshakeTimeout(Socket socket) {
+        try {
+            socket.setSoTimeout(400);
+            socket.getInputStream().readAllBytes();
+            return true;
+        } catch (IOException exception) {
+            return !(exception instanceof SocketTimeoutException);
         }
     }
 

@@ -11,6 +11,7 @@ import io.keylane.protocol.message.LookupMessage.KeyResult;
 import io.keylane.protocol.message.LookupMessage.KeyStatus;
 import io.keylane.protocol.message.LookupMessage.LookupRequest;
 import io.keylane.protocol.message.LookupMessage.LookupResponse;
+import io.keylane.protocol.message.LookupMessage.OmittedValue;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.replica.ShardReplica;
@@ -145,14 +146,41 @@ final class LookupTest {
         assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-2 " + value + " " + value);
     }
 
+    @Test
+    void omitsValuesOfOneMebibyte() {
+        commitEpoch(stageEpoch("v".repeat(1 << 20)));
+
+        assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-2  ");
+        assertThat(results.get(0).omittedValues()).map(OmittedValue::stateId).containsExactly(0, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, true", "900000, false"})
+    void endsPageBeforeEntryThatExceedsItsSize(int secondValueBytes, boolean isLast) {
+        commitEpoch(stageWrites(Map.of(MAP_KEY, "v".repeat(60_000), MAP_KEY + "2", "v".repeat(secondValueBytes))));
+
+        assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-2 old " + "v".repeat(60_000));
+        assertThat(results.get(0).pages().get(0).entries().length).isLessThan(64 << 10);
+        assertThat(results.get(0).pages().get(0).isLast()).isEqualTo(isLast);
+    }
+
+    @Test
+    void givesNoFinalResultToReaderWithEarlierPlacement() {
+        job.placement = StorageCluster.createPlacement(2, 1, List.of(0, 1, 2), List.of());
+        cluster.runFor(1000);
+
+        assertThat(lookUpKey(CheckpointId.INITIAL)).isEqualTo("1-1 old old");
+        assertThat(results.get(0).isFinal()).isFalse();
+    }
+
     private CheckpointId stageEpoch(String value) {
+        return stageWrites(Map.of(VALUE_KEY, value, MAP_KEY, value));
+    }
+
+    private CheckpointId stageWrites(Map<String, String> writes) {
         CheckpointId next = new CheckpointId(1, job.completed.epoch() + 1);
         for (String name : StorageCluster.REPLICAS) {
-            probe.sendSegments(
-                    name,
-                    next,
-                    job.completed,
-                    List.of(StorageProbe.createSegment(0, Map.of(VALUE_KEY, value, MAP_KEY, value), "")));
+            probe.sendSegments(name, next, job.completed, List.of(StorageProbe.createSegment(0, writes, "")));
         }
         cluster.runFor(200);
         return next;
@@ -175,7 +203,8 @@ final class LookupTest {
         reader.getTransport()
                 .sendMessage(
                         "a",
-                        new LookupRequest(0, 1, List.of(new KeyQuery(0, 0, floor, new byte[] {'k'}, SELECTION, true))));
+                        new LookupRequest(
+                                0, 1, List.of(new KeyQuery(0, 0, floor, new byte[] {'k'}, SELECTION, true, 1))));
     }
 
     /** Returns the checkpoint and the values of both states, or the status of a refusal. */

@@ -7,6 +7,7 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
 import java.util.List;
+import java.util.Locale;
 
 /** A job whose only argument names its topic. Only the topic {@code input} exists, and no {@code --library}. */
 public final class EmptyInputJob implements Job {
@@ -19,6 +20,9 @@ public final class EmptyInputJob implements Job {
     public void defineGraph(JobGraph graph, List<String> arguments) {
         if (arguments.contains("--library")) {
             throw new UnsatisfiedLinkError("Cannot load " + String.join(" ", arguments));
+        }
+        if (arguments.contains("--mode")) {
+            var unused = Thread.State.valueOf(arguments.get(1).toUpperCase(Locale.ROOT));
         }
         if (arguments.size() != 1) {
             throw new IllegalArgumentException("Expected one argument, the topic");

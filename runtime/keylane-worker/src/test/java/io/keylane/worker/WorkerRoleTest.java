@@ -51,6 +51,12 @@ class WorkerRoleTest {
     }
 
     @Test
+    void hidesTransformedArgumentInError() {
+        assertStartupError(
+                () -> prepareJob(JOB, "worker.job-arguments=[\"--mode\", \"s3cret\"]"), "No enum constant <hidden>");
+    }
+
+    @Test
     void showsValueOfOptionOnlyOnRequest() {
         String arguments = "worker.job-arguments=[\"--key=s3cret\"]";
         assertStartupError(() -> prepareJob(JOB, arguments, "worker.show-exception-messages=true"), "'--key=s3cret'");

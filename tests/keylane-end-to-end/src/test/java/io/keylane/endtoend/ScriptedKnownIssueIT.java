@@ -24,14 +24,11 @@ class ScriptedKnownIssueIT {
             elastic-1, elastic/logged_records_misread.py
             elastic-3, elastic/replay_runs_other_version.py
             elastic-5, elastic/skip_confirms_applied_record.py
-            gateway-14, gateway/reader_opens_admin_ports.py
-            gateway-13, gateway/transformed_argument_in_log.py
             listed-7, listed/invalid_history_row_stops_job.py
             cases-5, cases/csv_row_defeats_dead_letters.py
             broadcast-17, broadcast/response_view_ends_workers.py
             broadcast-7, broadcast/service_outage_stops_output.py
             cases-10, cases/parquet_row_groups_exhaust_heap.py
-            gateway-4, gateway/large_responses_end_gateway.py
             erasure-9, erasure/erasure_of_crashed_job_waits.py
             listed-15, listed/oauth_login_at_start.py
             elastic-6, elastic/read_command_stops_job.py
@@ -40,10 +37,6 @@ class ScriptedKnownIssueIT {
             elastic-8, elastic/rolling_sink_stalls_recovery.py
             listed-8, listed/unassigned_worker_resumes_stopped_job.py
             broadcast-8, broadcast/close_is_skipped.py
-            gateway-12, gateway/missed_notice_fails_lookups.py
-            gateway-9, gateway/rotation_ends_lookups.py
-            gateway-7, gateway/expired_large_entry_blocks_key.py
-            gateway-10, gateway/page_exceeds_size_limit.py
             gateway-15, gateway/lookup_names_unlisted_checkpoint.py
             elastic-9, elastic/lookup_names_declined_checkpoint.py
             cases-9, cases/parquet_ordinary_files.py

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.coordinator.testing.SimulatedLog.Conditions;
 import io.keylane.engine.model.Seeds;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.LookupReader;
 import io.keylane.stateclient.lookup.KeyState;
+import io.keylane.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -200,6 +204,69 @@ class LookupScenarioTest extends Scenario {
         cluster.getNetwork().healPartitions();
         runWithInput(Duration.ofSeconds(2));
         assertThat(reader.runLookup()).isCompleted();
+    }
+
+    @Test
+    void servesCheckpointWhoseNoticeItHasMissed() {
+        startJob();
+        reader.selectOnlyStatesWithoutTtl();
+        missLastNotice();
+
+        assertThat(reader.runLookup().join())
+                .map(KeyState::getCheckpoint)
+                .containsOnly(cluster.getChecker().getCompleted());
+    }
+
+    @KnownIssue("gateway-12: only the notice has the watermark at which entries expire.")
+    @Test
+    void failsToServeExpiringEntriesOfCheckpointWhoseNoticeItHasMissed() {
+        startJob();
+        missLastNotice();
+
+        assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("no leading coordinator has confirmed");
+    }
+
+    private void missLastNotice() {
+        cluster.getNetwork()
+                .partition(
+                        List.of(LookupReader.NODE_NAME),
+                        cluster.getCoordinators().stream().map(Host::getName).toList());
+        runWithInput(Duration.ofSeconds(1));
+        cluster.waitUntilCaughtUp();
+        cluster.getWorkers().forEach(Host::kill);
+        cluster.getSimulation().runFor(Duration.ofMillis(500));
+        cluster.getCoordinators().forEach(Host::kill);
+        cluster.getSimulation().runFor(LookupReader.MAX_STALENESS);
+    }
+
+    /** The reader and two old replicas lose the cluster after the checkpoint that permits their moves to end. */
+    @Test
+    void failsBesideReplicasOfOutdatedPlacement() {
+        startJob();
+        reader.selectOnlyStatesWithoutTtl();
+        cluster.addStorageNode().start();
+        cluster.getSimulation().runFor(Duration.ofSeconds(2));
+        List<String> minority = List.of(LookupReader.NODE_NAME, "storage-0", "storage-1");
+        holdMessages((receiverName, message) -> minority.contains(receiverName)
+                && ((message instanceof PlacementUpdate update && lacksFirstNode(update.placement()))
+                        || (message instanceof JobNotice notice
+                                && notice.layout() != null
+                                && lacksFirstNode(notice.layout().placement()))));
+        var unused = cluster.callLeader(leader -> leader.decommissionNode("storage-0", true));
+        cluster.getSimulation()
+                .runUntil(() -> lacksFirstNode(cluster.getJobRecord().placement()), Duration.ofMinutes(2));
+        isolateNodes(minority, List.of());
+        runWithInput(Duration.ofSeconds(3));
+        runUntilNextCheckpoint();
+
+        for (String key : LookupReader.ALL_KEYS) {
+            reader.selectKey(key);
+            assertThatThrownBy(reader.runLookup()::join).hasMessageContaining("no leading coordinator");
+        }
+    }
+
+    private static boolean lacksFirstNode(Placement placement) {
+        return Arrays.stream(placement.replicas()).noneMatch(node -> node == 0);
     }
 
     /** Starts a fault while all nodes have the same last commit, and returns after the next one. */

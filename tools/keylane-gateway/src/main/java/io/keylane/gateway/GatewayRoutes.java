@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,12 +26,14 @@ import org.slf4j.LoggerFactory;
 final class GatewayRoutes {
     /** Answers a request whose head has been accepted. It does its own work on {@code executor}. */
     interface Handler {
-        CompletableFuture<GatewayResponse> handleBody(byte[] body, Executor executor);
+        CompletableFuture<GatewayResponse> handleBody(byte[] body, MemoryBudget.Reservation memory, Executor executor);
     }
 
     /** The handler of a request without a valid token gets an empty body. */
     record Route(boolean isAuthenticated, Handler handler) {}
 
+    private static final String ISOLATION_MESSAGE =
+            "The gateway reaches neither a leading coordinator nor a storage node. After a rotation of the cluster's credentials, restart it";
     private static final String LOOKUP_PATH = "/v1/lookup";
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayRoutes.class);
     private static final String BEARER_PREFIX = "Bearer ";
@@ -44,6 +47,7 @@ final class GatewayRoutes {
     private final LookupPlanner planner;
     private final ResultRenderer renderer;
     private final GatewayMeters meters;
+    private final AtomicBoolean isIsolationLogged = new AtomicBoolean();
     private final Set<Class<?>> loggedFailureTypes = ConcurrentHashMap.newKeySet();
 
     /** {@code monitorToken} is null without TLS, because it also opens the nodes' ports. */
@@ -64,10 +68,11 @@ final class GatewayRoutes {
                 : new byte[0];
         Route route =
                 switch (path) {
-                    case "/health" -> new Route(false, (body, executor) -> CompletableFuture.completedFuture(HEALTHY));
+                    case "/health" ->
+                        new Route(false, (body, memory, executor) -> CompletableFuture.completedFuture(HEALTHY));
                     case "/ready" ->
-                        new Route(false, (body, executor) -> {
-                            client.getLatestView();
+                        new Route(false, (body, memory, executor) -> {
+                            checkReadiness();
                             return CompletableFuture.completedFuture(HEALTHY);
                         });
                     case "/metrics" -> {
@@ -75,11 +80,13 @@ final class GatewayRoutes {
                             authenticateReader(token);
                         }
                         yield new Route(
-                                true, (body, executor) -> CompletableFuture.completedFuture(meters.scrapeMeters()));
+                                true,
+                                (body, memory, executor) -> CompletableFuture.completedFuture(meters.scrapeMeters()));
                     }
                     case LOOKUP_PATH -> {
                         Permissions permissions = authenticateReader(token);
-                        yield new Route(true, (body, executor) -> lookUpKeys(body, permissions, executor));
+                        yield new Route(
+                                true, (body, memory, executor) -> lookUpKeys(body, permissions, memory, executor));
                     }
                     default -> {
                         authenticateReader(token);
@@ -93,6 +100,13 @@ final class GatewayRoutes {
                     "%s requires the method %s".formatted(path, String.join(" or ", listMethods(path))));
         }
         return route;
+    }
+
+    private void checkReadiness() {
+        client.getLatestView();
+        if (client.isIsolated()) {
+            throw new RequestException(Code.UNAVAILABLE, ISOLATION_MESSAGE);
+        }
     }
 
     static List<String> listMethods(String path) {
@@ -119,6 +133,12 @@ final class GatewayRoutes {
             }
             refusal = new RequestException(Code.INTERNAL_ERROR, "The lookup failed: " + description);
         }
+        if (refusal.getCode() == Code.UNAVAILABLE) {
+            boolean isIsolated = client.isIsolated();
+            if (isIsolationLogged.getAndSet(isIsolated) != isIsolated && isIsolated) {
+                LOGGER.warn(ISOLATION_MESSAGE);
+            }
+        }
         meters.recordError(refusal.getCode());
         return refusal.toResponse();
     }
@@ -133,13 +153,16 @@ final class GatewayRoutes {
         return permissions;
     }
 
-    private CompletableFuture<GatewayResponse> lookUpKeys(byte[] body, Permissions permissions, Executor executor) {
+    private CompletableFuture<GatewayResponse> lookUpKeys(
+            byte[] body, Permissions permissions, MemoryBudget.Reservation memory, Executor executor) {
         long startNanos = System.nanoTime();
         Lookup lookup = planner.planLookup(LookupBody.parseBody(body), permissions, client.getLatestView());
-        return new RollingLookups(client, formats, executor).readKeys(lookup).thenApply(states -> {
-            byte[] json = renderer.renderResults(lookup, states);
-            meters.recordLookup(states.size(), System.nanoTime() - startNanos);
-            return new GatewayResponse(200, GatewayResponse.JSON_TYPE, json);
-        });
+        return new RollingLookups(client, formats, memory, executor)
+                .readKeys(lookup)
+                .thenApply(states -> {
+                    byte[] json = renderer.renderResults(lookup, states, memory);
+                    meters.recordLookup(states.size(), System.nanoTime() - startNanos);
+                    return new GatewayResponse(200, GatewayResponse.JSON_TYPE, json);
+                });
     }
 }

@@ -2,6 +2,7 @@ package io.keylane.gateway;
 
 import io.keylane.node.StartupException;
 import io.keylane.node.loop.SocketLoop;
+import io.keylane.node.security.ConnectionLimiter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -12,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts the HTTP connections of a gateway. */
 final class GatewayServer implements AutoCloseable {
+    static final int MAX_CONNECTION_COUNT = 10_000;
+
     private final EventLoopGroup group;
-    private final ConnectionLimiter limiter = new ConnectionLimiter();
+    private final ConnectionLimiter limiter = new ConnectionLimiter(MAX_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
+    private final MemoryBudget budget = MemoryBudget.createForHeap();
     private final int port;
 
     GatewayServer(InetSocketAddress address, @Nullable SslContext tls, int threadCount, GatewayRoutes routes) {
@@ -40,6 +44,6 @@ final class GatewayServer implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        HttpConnection.addHandlers(channel, routes, limiter);
+        HttpConnection.addHandlers(channel, routes, limiter, budget);
     }
 }

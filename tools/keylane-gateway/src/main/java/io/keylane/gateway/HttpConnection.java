@@ -2,6 +2,7 @@ package io.keylane.gateway;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.gateway.RequestException.Code;
+import io.keylane.node.security.ConnectionLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -45,10 +46,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private static final int IDLE_TIMEOUT_SECONDS = 120;
 
-    private record QueuedRequest(HttpRequest head, GatewayRoutes.Handler handler, byte[] body) {}
+    private record QueuedRequest(
+            HttpRequest head, GatewayRoutes.Handler handler, byte[] body, MemoryBudget.Reservation memory) {}
 
     private final GatewayRoutes routes;
     private final ConnectionLimiter limiter;
+    private final MemoryBudget budget;
 
     /** The first one is being answered. */
     private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
@@ -60,19 +63,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private ByteWriter body = new ByteWriter(0);
 
+    /** That of the request which is being received. */
+    private MemoryBudget.Reservation memory;
+
     /** The bytes of bodies that the current read has delivered. */
     private int contentBytes;
 
     private boolean isAuthenticated;
     private boolean hasInputEnded;
 
-    private HttpConnection(GatewayRoutes routes, ConnectionLimiter limiter) {
+    private HttpConnection(GatewayRoutes routes, ConnectionLimiter limiter, MemoryBudget budget) {
         this.routes = routes;
         this.limiter = limiter;
+        this.budget = budget;
+        this.memory = budget.new Reservation();
     }
 
-    static void addHandlers(Channel channel, GatewayRoutes routes, ConnectionLimiter limiter) {
-        var connection = new HttpConnection(routes, limiter);
+    static void addHandlers(Channel channel, GatewayRoutes routes, ConnectionLimiter limiter, MemoryBudget budget) {
+        var connection = new HttpConnection(routes, limiter, budget);
         // Only a response counts as activity, so a slowly sent request also times out.
         // HttpServerCodec would close a connection with over 128 pipelined requests.
         channel.pipeline()
@@ -103,16 +111,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
             if (handler != null && message instanceof HttpContent content) {
                 checkBodySize((long) body.getSize() + content.content().readableBytes());
+                memory.addBytes(content.content().readableBytes());
                 body.writeBytes(ByteBufUtil.getBytes(content.content()));
                 if (message instanceof LastHttpContent) {
-                    queueRequest(context, new QueuedRequest(request, handler, body.toByteArray()));
+                    queueRequest(context, request, handler, body.toByteArray());
                 }
             }
         } catch (RequestException refusal) {
             queueRequest(
                     context,
-                    new QueuedRequest(
-                            request, (bytes, executor) -> CompletableFuture.failedFuture(refusal), new byte[0]));
+                    request,
+                    (bytes, reservation, executor) -> CompletableFuture.failedFuture(refusal),
+                    new byte[0]);
         }
     }
 
@@ -125,6 +135,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        memory.release();
+        requests.forEach(request -> request.memory.release());
+    }
+
+    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         context.close();
     }
@@ -133,7 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         GatewayRoutes.Route route = routes.selectRoute(
                 request.method().name(), getPath(request), request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
         if (!route.isAuthenticated()) {
-            queueRequest(context, new QueuedRequest(request, route.handler(), new byte[0]));
+            queueRequest(context, request, route.handler(), new byte[0]);
             return;
         } else if (!isAuthenticated) {
             isAuthenticated = true;
@@ -154,7 +170,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private void queueRequest(ChannelHandlerContext context, QueuedRequest request) {
+    private void queueRequest(
+            ChannelHandlerContext context,
+            HttpRequest requestHead,
+            GatewayRoutes.Handler requestHandler,
+            byte[] bytes) {
+        var request = new QueuedRequest(requestHead, requestHandler, bytes, memory);
+        memory = budget.new Reservation();
         handler = null;
         body = new ByteWriter(0);
         requests.add(request);
@@ -167,7 +189,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void answerRequest(ChannelHandlerContext context, QueuedRequest request) {
         CompletableFuture.completedFuture(request.body)
-                .thenCompose(bytes -> request.handler.handleBody(bytes, context.executor()))
+                .thenCompose(bytes -> request.handler.handleBody(bytes, request.memory, context.executor()))
                 .exceptionally(routes::reportFailure)
                 .thenAccept(response -> context.writeAndFlush(createMessage(request.head, response))
                         .addListener(write -> {
@@ -180,7 +202,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void finishRequest(ChannelHandlerContext context) {
-        requests.remove();
+        requests.remove().memory.release();
         if (requests.isEmpty() && hasInputEnded) {
             context.close();
         } else if (requests.isEmpty()) {

@@ -2,22 +2,25 @@ package io.keylane.gateway;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import io.keylane.api.rolling.RollingValues;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.StateSchema;
 import io.keylane.stateclient.lookup.KeyState;
 import io.keylane.stateclient.lookup.Lookup;
 import io.keylane.transfer.state.StateFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.List;
 
 /** Writes the JSON of a lookup's results. Keys and values have the JSON of an export. Thread-safe. */
 final class ResultRenderer {
+    static final long MAX_RESPONSE_BYTES = 16 << 20;
+
     private static final JsonFactory JSON = new JsonFactory();
 
     private static final ObjectWriter FEATURE_WRITER = new ObjectMapper()
@@ -31,9 +34,11 @@ final class ResultRenderer {
         this.formats = formats;
     }
 
-    byte[] renderResults(Lookup lookup, List<RollingLookups.KeyResult> states) {
-        ByteWriter output = new ByteWriter(256 * (1 + states.size()));
-        try (JsonGenerator generator = JSON.createGenerator(output.asOutputStream())) {
+    byte[] renderResults(Lookup lookup, List<RollingLookups.KeyResult> states, MemoryBudget.Reservation memory) {
+        var output = new LimitedOutput(memory);
+        // After a refusal, closing the generator would write again. It holds no resource.
+        try {
+            JsonGenerator generator = JSON.createGenerator(output);
             generator.writeStartObject();
             generator.writeArrayFieldStart("results");
             for (int index = 0; index < states.size(); index++) {
@@ -43,10 +48,41 @@ final class ResultRenderer {
             generator.writeStringField(
                     "job_instance_id", lookup.view().getLayout().jobInstanceId());
             generator.writeEndObject();
+            generator.close();
         } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+            // Jackson wraps what the output throws while it writes a value.
+            throw exception.getCause() instanceof RequestException refusal
+                    ? refusal
+                    : new UncheckedIOException(exception);
         }
-        return output.toByteArray();
+        return output.bytes.toByteArray();
+    }
+
+    /** JSON can have many times the size of the stored values. */
+    private static final class LimitedOutput extends OutputStream {
+        final ByteArrayBuilder bytes = new ByteArrayBuilder();
+        private final MemoryBudget.Reservation memory;
+
+        LimitedOutput(MemoryBudget.Reservation memory) {
+            this.memory = memory;
+        }
+
+        @Override
+        public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] source, int offset, int length) {
+            if (bytes.size() + length > MAX_RESPONSE_BYTES) {
+                throw new RequestException(
+                        RequestException.Code.RESULT_TOO_LARGE,
+                        "The response exceeds %d MiB; request fewer keys, states or entries"
+                                .formatted(MAX_RESPONSE_BYTES >> 20));
+            }
+            memory.addBytes(length);
+            bytes.write(source, offset, length);
+        }
     }
 
     private void writeResult(JsonGenerator generator, byte[] key, RollingLookups.KeyResult result) throws IOException {

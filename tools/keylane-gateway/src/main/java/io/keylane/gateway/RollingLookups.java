@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Reads keys, and computes the values of their rolling states. Most need only the state's head. A key that needs tree nodes is read
  * again with all nodes that it has needed so far, so each result is that of one checkpoint, however often the key changes.
  */
-record RollingLookups(LookupClient client, StateFormats formats, Executor executor) {
+record RollingLookups(LookupClient client, StateFormats formats, MemoryBudget.Reservation memory, Executor executor) {
     /** {@code rollingValues} is by the index of the selected value state. */
     record KeyResult(KeyState state, Map<Integer, RollingValues> rollingValues) {}
 
@@ -32,7 +32,7 @@ record RollingLookups(LookupClient client, StateFormats formats, Executor execut
     private static final int MAX_PAGE_SIZE = 256;
 
     CompletableFuture<List<KeyResult>> readKeys(Lookup lookup) {
-        return client.readKeys(lookup)
+        return readStates(lookup, 0)
                 .thenComposeAsync(
                         states -> {
                             List<CompletableFuture<KeyResult>> results = new ArrayList<>(states.size());
@@ -42,6 +42,17 @@ record RollingLookups(LookupClient client, StateFormats formats, Executor execut
                             return joinFutures(results);
                         },
                         executor);
+    }
+
+    /** Reserves the results, less the {@code replacedBytes} of an earlier read, before they wait for the executor. */
+    private CompletableFuture<List<KeyState>> readStates(Lookup lookup, long replacedBytes) {
+        return client.readKeys(lookup).thenApply(states -> {
+            memory.addBytes(states.stream()
+                            .mapToLong(state -> state.result().countBytes())
+                            .sum()
+                    - replacedBytes);
+            return states;
+        });
     }
 
     private static <T> CompletableFuture<List<T>> joinFutures(List<CompletableFuture<T>> futures) {
@@ -68,7 +79,7 @@ record RollingLookups(LookupClient client, StateFormats formats, Executor execut
         }
         var lookup = new Lookup(
                 state.view(), List.of(key), state.selection().addPages(missingPages), List.of(state.getCheckpoint()));
-        return client.readKeys(lookup)
+        return readStates(lookup, state.result().countBytes())
                 .thenComposeAsync(
                         states -> {
                             KeyState later = states.get(0);

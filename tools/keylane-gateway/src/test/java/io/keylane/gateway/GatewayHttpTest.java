@@ -21,6 +21,7 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
+import io.keylane.node.security.ConnectionLimiter;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
@@ -38,18 +39,23 @@ import io.keylane.protocol.message.LookupMessage.KeyStatus;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
 import io.keylane.protocol.message.LookupMessage.LookupRequest;
 import io.keylane.protocol.message.LookupMessage.LookupResponse;
+import io.keylane.protocol.message.LookupMessage.OmittedValue;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.stateclient.lookup.LookupClient;
 import io.keylane.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,7 +117,12 @@ class GatewayHttpTest {
 
     private final SimulatedCluster simulation = new SimulatedCluster(1);
     private final EmbeddedChannel channel = new EmbeddedChannel();
-    private final ConnectionLimiter limiter = new ConnectionLimiter();
+    private final ConnectionLimiter limiter =
+            new ConnectionLimiter(GatewayServer.MAX_CONNECTION_COUNT, GatewayServer.MAX_CONNECTION_COUNT);
+    private final MemoryBudget budget = new MemoryBudget(24 << 20);
+    private byte[] mapValue = {'v'};
+    private long mapExpiry = State.NO_EXPIRY;
+    private boolean omitsMapValue;
     private GatewayRoutes routes;
     private LookupClient client;
     private KeyStatus storageStatus = KeyStatus.OK;
@@ -133,7 +144,7 @@ class GatewayHttpTest {
         var tokens =
                 new ReaderTokens(directory, ReaderTokens.parseGrants("scoring:card/profile, scoring:terminal"), true);
         routes = new GatewayRoutes(client, createGraph(Profile.class), tokens, null);
-        HttpConnection.addHandlers(channel, routes, limiter);
+        HttpConnection.addHandlers(channel, routes, limiter, budget);
         token = ClusterCredentials.readToken(tokens.getFirstTokenFile());
         announceCatalog(1, new StateCatalog(StateSchema.describeGraph(createGraph(Profile.class))));
     }
@@ -270,13 +281,13 @@ class GatewayHttpTest {
     void admitsReaderWhileClientsWithoutTokenHoldAllConnections() {
         postBody(VALID_BODY);
         List<EmbeddedChannel> others = Stream.generate(() -> openConnection(""))
-                .limit(ConnectionLimiter.MAX_CONNECTION_COUNT)
+                .limit(GatewayServer.MAX_CONNECTION_COUNT)
                 .toList();
 
         EmbeddedChannel reader = openConnection(formatRequest("GET /metrics", ""));
 
         assertThat(reader.<ByteBuf>readOutbound().toString(UTF_8)).startsWith("HTTP/1.1 200");
-        assertThat(others.stream().filter(EmbeddedChannel::isOpen)).hasSize(ConnectionLimiter.MAX_CONNECTION_COUNT - 2);
+        assertThat(others.stream().filter(EmbeddedChannel::isOpen)).hasSize(GatewayServer.MAX_CONNECTION_COUNT - 2);
         assertThat(postBody(VALID_BODY)).startsWith("HTTP/1.1 200");
     }
 
@@ -416,10 +427,93 @@ class GatewayHttpTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"QUOTA_EXCEEDED, 429, storage.lookup-rate", "TOO_LARGE, 422, 1 MiB", "UNAVAILABLE, 503, no replica"})
+    @CsvSource({"QUOTA_EXCEEDED, 429, storage.lookup-rate", "UNAVAILABLE, 503, no replica"})
     void translatesRefusalOfStorageNode(KeyStatus status, int statusCode, String expectedText) {
         storageStatus = status;
         assertThat(postBody(VALID_BODY)).startsWith("HTTP/1.1 " + statusCode).contains(expectedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 422, 1 MiB", "0, 200, count"})
+    void refusesLargeValueOnlyIfItIsLive(long expiry, int statusCode, String expectedText) {
+        omitsMapValue = true;
+        mapExpiry = expiry;
+
+        assertThat(postBody("{'operator':'card','keys':['a']}"))
+                .startsWith("HTTP/1.1 " + statusCode)
+                .contains(expectedText)
+                .doesNotContain("holds");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 422", "0, 200"})
+    void countsOnlyLiveEntriesTowardsResultLimit(long expiry, int statusCode) {
+        mapValue = "v".repeat(60_000).getBytes(UTF_8);
+        mapExpiry = expiry;
+
+        assertThat(postBody(formatMapLookup(300)).lines().findFirst())
+                .get()
+                .asString()
+                .startsWith("HTTP/1.1 " + statusCode);
+    }
+
+    /** JSON has six bytes for each control character. */
+    @Test
+    void limitsRenderedResponse() {
+        mapValue = new byte[30_000];
+
+        assertThat(postBody(formatMapLookup(100)).lines().findFirst())
+                .get()
+                .asString()
+                .startsWith("HTTP/1.1 422");
+        assertThat(postBody(formatMapLookup(90)).lines().findFirst())
+                .get()
+                .asString()
+                .startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void refusesLargeResponseWhileUnreadOnesHoldBudget() {
+        mapValue = new byte[30_000];
+        EmbeddedChannel slowReader = openConnection(
+                formatRequest("POST /v1/lookup", formatMapLookup(90)).replace('\'', '"'));
+        slowReader.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                ReferenceCountUtil.release(message);
+            }
+        });
+        simulation.runFor(Duration.ofSeconds(2));
+        slowReader.runPendingTasks();
+
+        assertThat(postBody(formatMapLookup(90)).lines().findFirst())
+                .get()
+                .asString()
+                .startsWith("HTTP/1.1 429");
+        assertThat(postBody(VALID_BODY)).startsWith("HTTP/1.1 200");
+        var unused = slowReader.close();
+        assertThat(postBody(formatMapLookup(90)).lines().findFirst())
+                .get()
+                .asString()
+                .startsWith("HTTP/1.1 200");
+    }
+
+    private static String formatMapLookup(int keyCount) {
+        return "{'operator':'card','states':['holds'],'keys':[%s'a']}".formatted("'a',".repeat(keyCount - 1));
+    }
+
+    @Test
+    void isUnreadyOnlyWhileItReachesNoNode() {
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(sendText(formatRequest("GET /ready", ""))).startsWith("HTTP/1.1 200");
+
+        simulation.getNetwork().partition(List.of("gateway"), STORAGE_NODE_NAMES);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(sendText(formatRequest("GET /ready", ""))).contains("HTTP/1.1 503", "rotation");
+
+        simulation.getNetwork().healPartitions();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(sendText(formatRequest("GET /ready", ""))).startsWith("HTTP/1.1 200");
     }
 
     @Test
@@ -504,19 +598,20 @@ class GatewayHttpTest {
         key.writeUtf8("m");
         ByteWriter entry = new ByteWriter();
         Entries.writeKey(entry, key.getArray(), 0, key.getSize());
-        Entries.writeCell(entry, new byte[] {'v'}, 0, 1, State.NO_EXPIRY);
+        Entries.writeCell(entry, mapValue, 0, mapValue.length, mapExpiry);
         return new KeyResult(
                 query.queryId(),
                 KeyStatus.OK,
                 CHECKPOINT,
                 cell.toByteArray(),
                 List.of(new EntryPage(entry.toByteArray(), true)),
-                true);
+                true,
+                omitsMapValue ? List.of(new OmittedValue(2, mapExpiry)) : List.of());
     }
 
     private EmbeddedChannel openConnection(String text) {
         var connection = new EmbeddedChannel();
-        HttpConnection.addHandlers(connection, routes, limiter);
+        HttpConnection.addHandlers(connection, routes, limiter, budget);
         connection.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
         return connection;
     }

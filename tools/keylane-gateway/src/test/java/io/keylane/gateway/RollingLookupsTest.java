@@ -124,8 +124,12 @@ class RollingLookupsTest {
                 List.of(new byte[] {1}),
                 new StateSelection(new int[] {HEAD_STATE_ID}, new int[0], 1, new byte[0]),
                 List.of(CheckpointId.INITIAL));
-        var results =
-                new RollingLookups(client, new StateFormats(createGraph(gatewayState)), Runnable::run).readKeys(lookup);
+        var results = new RollingLookups(
+                        client,
+                        new StateFormats(createGraph(gatewayState)),
+                        MemoryBudget.createForHeap().new Reservation(),
+                        Runnable::run)
+                .readKeys(lookup);
         simulation.runUntil(results::isDone, Duration.ofSeconds(5));
         return results.join().get(0).rollingValues().get(0);
     }
@@ -158,7 +162,8 @@ class RollingLookupsTest {
         List<EntryPage> pages = IntStream.range(0, query.selection().countPages())
                 .mapToObj(index -> readPage(query.key(), query.selection().getPage(index)))
                 .toList();
-        return new KeyResult(query.queryId(), KeyStatus.OK, completeCheckpoint(), cell.toByteArray(), pages, true);
+        return new KeyResult(
+                query.queryId(), KeyStatus.OK, completeCheckpoint(), cell.toByteArray(), pages, true, List.of());
     }
 
     private EntryPage readPage(byte[] key, PageRange range) {

@@ -148,7 +148,12 @@ public final class PlacementPlanner {
                 replicas[offset + index] = shardNodes[index] == move.fromNode() ? move.toNode() : shardNodes[index];
             }
         } else {
-            boolean isJoint = move.isJoint() || (canPromote && isCaughtUp);
+            // A reader without a leader learns of the move from any quorum of the old replicas.
+            boolean isKnownToQuorum = Arrays.stream(shardNodes)
+                            .filter(node -> nodes.get(node).placementVersion() == placement.version())
+                            .count()
+                    >= Placement.WRITE_QUORUM;
+            boolean isJoint = move.isJoint() || (canPromote && isCaughtUp && isKnownToQuorum);
             moves.put(move.shard(), new ShardMove(move.shard(), move.fromNode(), move.toNode(), isJoint));
         }
     }

@@ -29,6 +29,7 @@ final class PlacementPlannerTest {
     private final Map<Integer, Health> healthByNode = new HashMap<>();
     private final Set<Integer> drainingNodes = new HashSet<>();
     private final Set<Integer> decommissionedNodes = new HashSet<>();
+    private final Set<Integer> outdatedNodes = new HashSet<>();
     private final Set<String> cutOffNodes = new HashSet<>();
     private final long[] shardBytes = new long[SHARD_COUNT];
     private int nodeCount;
@@ -208,6 +209,18 @@ final class PlacementPlannerTest {
         assertThat(finishMoves(MAX_MOVES_PER_NODE)).isPositive();
     }
 
+    @Test
+    void makesMoveJointOnlyOnceTwoOldReplicasKnowIt() {
+        createPlacement(3, 1);
+        nodeCount = 4;
+        placement = advancePlacement();
+
+        outdatedNodes.addAll(List.of(0, 1));
+        assertThat(advancePlacement()).isNull();
+        outdatedNodes.remove(1);
+        assertThat(advancePlacement().moves()).isNotEmpty().allMatch(ShardMove::isJoint);
+    }
+
     private void createPlacement(int initialNodeCount, int zones) {
         nodeCount = initialNodeCount;
         zoneCount = zones;
@@ -260,7 +273,7 @@ final class PlacementPlannerTest {
                         healthByNode.getOrDefault(node, Health.AVAILABLE),
                         decommissionedNodes.contains(node),
                         drainingNodes.contains(node),
-                        version,
+                        outdatedNodes.contains(node) ? version - 1 : version,
                         Set.of(),
                         diskUsage))
                 .toList();

@@ -1,6 +1,7 @@
 package io.keylane.engine.keyed;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,8 @@ public final class ArgumentMask {
     private static final int MAX_SHORT_VALUE_LENGTH = 3;
     private static final Pattern OPTION_NAME = Pattern.compile("(--[A-Za-z][\\w.-]*|-[A-Za-z]|--$)(=|$)");
     private static final Pattern PART_SEPARATOR = Pattern.compile("[\\s=:,;@/?&'\"]+");
+    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
+    private static final String HIDDEN_TEXT = "<hidden>";
     private static final String PLACEHOLDER = "<argument \\d+>";
     private static final String WORD_BOUNDARY = "(?:(?<![\\p{L}\\p{N}])|(?![\\p{L}\\p{N}]))";
     private static final String DELIMITER = "[^\\p{L}\\p{N}]{1,4}";
@@ -62,6 +65,49 @@ public final class ArgumentMask {
             Integer number = argumentNumbersByText.get(match.group());
             return number == null ? match.group() : "<argument " + number + ">";
         });
+    }
+
+    /**
+     * Masks {@code message}, which describes an exception of a job's or library's code. That code may have transformed an argument in any way,
+     * so only its own constants remain, and the placeholders of unchanged arguments.
+     */
+    public String maskDerivedText(String message, Throwable exception) {
+        if (arguments.isEmpty() || RedactedException.isThrownByKeylane(exception)) {
+            return maskValues(message);
+        }
+        Set<String> knownTexts = CodeLiterals.collectLiterals(exception);
+        knownTexts.removeIf(literal -> literal.length() <= 1);
+        knownTexts.add("Caused by");
+        for (String argument : arguments) {
+            String value = parseValue(argument);
+            knownTexts.add(value);
+            knownTexts.add(
+                    argument.substring(0, argument.length() - value.length()).replace("=", ""));
+        }
+        knownTexts.remove("");
+        return maskValues(hideOtherWords(message, knownTexts));
+    }
+
+    /** Replaces each sequence of words that no occurrence of {@code knownTexts} covers whole. */
+    private static String hideOtherWords(String message, Set<String> knownTexts) {
+        BitSet isKnown = new BitSet();
+        for (String text : knownTexts) {
+            for (int start = message.indexOf(text); start >= 0; start = message.indexOf(text, start + 1)) {
+                if (!splitsWord(message, start) && !splitsWord(message, start + text.length())) {
+                    isKnown.set(start, start + text.length());
+                }
+            }
+        }
+        return WORD.matcher(message)
+                .replaceAll(word -> isKnown.get(word.start()) ? word.group() : HIDDEN_TEXT)
+                .replaceAll(HIDDEN_TEXT + "([^\\p{L}\\p{N}\\n]*?" + HIDDEN_TEXT + ")+", HIDDEN_TEXT);
+    }
+
+    private static boolean splitsWord(String text, int index) {
+        return index > 0
+                && index < text.length()
+                && Character.isLetterOrDigit(text.codePointBefore(index))
+                && Character.isLetterOrDigit(text.codePointAt(index));
     }
 
     /**

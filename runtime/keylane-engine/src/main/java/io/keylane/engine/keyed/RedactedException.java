@@ -58,6 +58,9 @@ public final class RedactedException extends RuntimeException {
         if (showsMessages) {
             return limitLength(description);
         }
+        if (exception instanceof IllegalArgumentException) {
+            return limitLength(argumentMask.maskDerivedText(description, exception));
+        }
         return limitLength(
                 exception instanceof ConnectorException
                         ? argumentMask.maskValuesExceptNames(description)
@@ -163,7 +166,7 @@ public final class RedactedException extends RuntimeException {
                         && isCalledByKeylane(frames));
     }
 
-    private static boolean isThrownByKeylane(Throwable exception) {
+    static boolean isThrownByKeylane(Throwable exception) {
         StackTraceElement[] frames = exception.getStackTrace();
         return frames.length > 0
                 && KEYLANE_CLASS.matcher(frames[0].getClassName()).matches();

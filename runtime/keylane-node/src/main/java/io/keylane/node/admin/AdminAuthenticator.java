@@ -1,14 +1,21 @@
 package io.keylane.node.admin;
 
+import io.keylane.node.security.CertificateScope;
+import io.keylane.protocol.message.Role;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which admin requests a node accepts: those signed as {@link AdminSigner} describes, and monitoring requests
@@ -21,6 +28,9 @@ final class AdminAuthenticator {
     static final String REFUSAL =
             "Expected a signed request, or HTTPS with 'Authorization: Bearer <monitor.token>' for GET /health,"
                     + " /ready, /metrics and /dashboard/data. admin.token is a bearer token only with cluster.tls. For a browser, run 'keylane dashboard'";
+
+    static final String ROLE_REFUSAL =
+            "The client's certificate needs the role admin, or for a monitoring route the role worker or storage";
 
     /** The unsigned requests that a connection may carry. */
     enum BearerAccess {
@@ -80,10 +90,7 @@ final class AdminAuthenticator {
         } else if (access == BearerAccess.NONE) {
             return false;
         }
-        if (request.method().equals(HttpMethod.GET)
-                && STATIC_PATH
-                        .matcher(new QueryStringDecoder(request.uri()).rawPath())
-                        .matches()) {
+        if (isStaticFile(request)) {
             return true;
         }
         String[] fields =
@@ -91,10 +98,32 @@ final class AdminAuthenticator {
         if (fields.length != 2 || !fields[0].equalsIgnoreCase("Bearer")) {
             return false;
         }
-        boolean isMonitoring = request.method().equals(HttpMethod.GET)
-                && MONITORING_PATHS.contains(new QueryStringDecoder(request.uri()).rawPath());
-        return (isMonitoring && AdminSigner.isSameSecret(monitorToken, fields[1]))
+        return (isMonitoring(request) && AdminSigner.isSameSecret(monitorToken, fields[1]))
                 || (access == BearerAccess.ALL && AdminSigner.isSameSecret(adminToken, fields[1]));
+    }
+
+    /** Each holder of the cluster secret can derive the key of a node without an admin token, so the certificate's roles decide too. */
+    boolean permitsCertificate(HttpRequest request, @Nullable SslHandler tls)
+            throws SSLException, CertificateException {
+        if (!isTlsEnabled) {
+            return true;
+        }
+        Set<Role> roles = CertificateScope.fromPeer(Objects.requireNonNull(tls)).roles();
+        return roles.contains(Role.ADMIN)
+                || ((roles.contains(Role.WORKER) || roles.contains(Role.STORAGE))
+                        && (isMonitoring(request) || isStaticFile(request)));
+    }
+
+    private static boolean isMonitoring(HttpRequest request) {
+        return request.method().equals(HttpMethod.GET)
+                && MONITORING_PATHS.contains(new QueryStringDecoder(request.uri()).rawPath());
+    }
+
+    private static boolean isStaticFile(HttpRequest request) {
+        return request.method().equals(HttpMethod.GET)
+                && STATIC_PATH
+                        .matcher(new QueryStringDecoder(request.uri()).rawPath())
+                        .matches();
     }
 
     /** Adds the proof for the response to an accepted request that named {@code challenge}. */

@@ -6,6 +6,7 @@ import io.keylane.node.config.CommonSettings;
 import io.keylane.node.loop.SocketLoop;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
+import io.keylane.node.security.ConnectionLimiter;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +14,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -29,6 +31,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -40,6 +43,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +59,7 @@ public final class AdminServer implements AutoCloseable {
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final AdminRoutes routes = new AdminRoutes();
+    private final ConnectionLimiter limiter = ConnectionLimiter.createForNode();
     private final AdminAuthenticator authenticator;
     private final Function<Channel, BearerAccess> bearerAccess;
     private final SocketLoop loop;
@@ -162,7 +167,19 @@ public final class AdminServer implements AutoCloseable {
     private void initializeChannel(Channel channel, Consumer<Channel> tlsInitializer) {
         tlsInitializer.accept(channel);
         RequestHandler handler = new RequestHandler(loop.schedule(REQUEST_TIMEOUT_NANOS, channel::close));
-        channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_BODY_BYTES), handler);
+        channel.pipeline()
+                .addLast(new ByteCounter(), new HttpServerCodec(), new HttpObjectAggregator(MAX_BODY_BYTES), handler);
+        limiter.addConnection(channel);
+    }
+
+    /** Precedes the decoder, and reports what that may hold for an unauthenticated client. */
+    private final class ByteCounter extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            int byteCount = ((ByteBuf) message).readableBytes();
+            context.fireChannelRead(message);
+            limiter.addHeadBytes(context.channel(), byteCount);
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The connection closes whether or not a write succeeds.
@@ -178,7 +195,8 @@ public final class AdminServer implements AutoCloseable {
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request)
+                throws SSLException, CertificateException {
             if (hasRequest) {
                 return;
             }
@@ -192,7 +210,11 @@ public final class AdminServer implements AutoCloseable {
                 context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
             } else if (!authenticator.authenticateRequest(request, bearerAccess.apply(context.channel()))) {
                 sendResponse(context, AdminResponse.ofError(401, AdminAuthenticator.REFUSAL));
+            } else if (!authenticator.permitsCertificate(
+                    request, context.pipeline().get(SslHandler.class))) {
+                sendResponse(context, AdminResponse.ofError(403, AdminAuthenticator.ROLE_REFUSAL));
             } else {
+                limiter.markAuthenticated(context.channel());
                 challenge = request.headers().get(AdminSigner.CHALLENGE_HEADER);
                 requestTimeout.cancel();
                 submitRequest(context, request.method().name(), request.uri());

@@ -2,6 +2,7 @@ package io.keylane.node.security;
 
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.Role;
+import io.netty.handler.ssl.SslHandler;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,11 @@ public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
         Set<Role> roles = EnumSet.allOf(Role.class);
         roles.removeIf(role -> !roleNames.isEmpty() && !roleNames.contains(role.toString()));
         return new CertificateScope(roles, listUriSuffixes(certificate, NODE_PREFIX));
+    }
+
+    /** Returns the scope of the certificate that the peer has presented in a completed handshake. */
+    public static CertificateScope fromPeer(SslHandler tls) throws SSLException, CertificateParsingException {
+        return fromCertificate((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
     }
 
     /** Returns why the holder may not be {@code nodeName} in {@code role}, or null. A null {@code role} is not checked. */

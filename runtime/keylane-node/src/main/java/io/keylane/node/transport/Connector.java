@@ -3,6 +3,7 @@ package io.keylane.node.transport;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.loop.SocketLoop;
 import io.keylane.node.security.ClusterCredentials;
+import io.keylane.node.security.ConnectionLimiter;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.channel.ConnectionListener;
@@ -10,6 +11,7 @@ import io.keylane.protocol.channel.Network;
 import io.keylane.protocol.channel.Payload;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.TrafficClass;
+import io.keylane.protocol.runtime.EventLoop;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -47,6 +49,8 @@ final class Connector implements Network, AutoCloseable {
     private final TransportSettings settings;
     private final BiFunction<SocketConnection, Handshake.Result, ConnectionListener> acceptor;
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+    private final ConnectionLimiter limiter = ConnectionLimiter.createForNode();
 
     /** The last logged reason for each node that cannot be reached. */
     private final Map<String, String> failureReasons = new HashMap<>();
@@ -88,8 +92,10 @@ final class Connector implements Network, AutoCloseable {
         return loop.bindPort(address, CommonSettings.PORT.name(), channel -> {
             String remoteAddress = String.valueOf(channel.remoteAddress());
             Handshake handshake = new Handshake(credentials, identity, null, TrafficClass.CONTROL);
-            ConnectAttempt attempt = new ConnectAttempt(() -> {}, closure -> logRefusal(remoteAddress, closure));
+            ConnectAttempt attempt = new ConnectAttempt(
+                    () -> limiter.markAuthenticated(channel), closure -> logRefusal(remoteAddress, closure));
             initializeChannel(channel, serverContext, handshake, attempt);
+            limiter.addConnection(channel);
         });
     }
 
@@ -179,7 +185,8 @@ final class Connector implements Network, AutoCloseable {
             channel.pipeline().addLast(tlsHandler);
         }
         attempt.connection = new SocketConnection(channel, loop, handshake, attempt);
-        loop.schedule(settings.handshakeTimeout().toNanos(), attempt.connection::expireHandshake);
+        attempt.handshakeTimeout =
+                loop.schedule(settings.handshakeTimeout().toNanos(), attempt.connection::expireHandshake);
         channel.pipeline().addLast(attempt.connection);
     }
 
@@ -195,6 +202,7 @@ final class Connector implements Network, AutoCloseable {
         private final Runnable successHandler;
         private final Consumer<SocketConnection.Closure> failureHandler;
         private @Nullable SocketConnection connection;
+        private EventLoop.ScheduledAction handshakeTimeout = () -> {};
 
         ConnectAttempt(Runnable successHandler, Consumer<SocketConnection.Closure> failureHandler) {
             this.successHandler = successHandler;
@@ -231,6 +239,8 @@ final class Connector implements Network, AutoCloseable {
         @Override
         public void handleClosed(Handshake.@Nullable Result result, SocketConnection.Closure closure) {
             if (result == null) {
+                // The timer would retain the connection, at whichever rate clients open and close them.
+                handshakeTimeout.cancel();
                 failureHandler.accept(closure);
             } else {
                 LOGGER.info(

@@ -18,7 +18,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -223,10 +222,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private CertificateScope readPeerScope() {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         try {
-            return tls == null
-                    ? CertificateScope.UNRESTRICTED
-                    : CertificateScope.fromCertificate(
-                            (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+            return tls == null ? CertificateScope.UNRESTRICTED : CertificateScope.fromPeer(tls);
         } catch (SSLException | CertificateException exception) {
             throw new MalformedBytesException("Cannot read the peer's certificate: " + exception);
         }

@@ -1,9 +1,12 @@
 package io.keylane.protocol.message;
 
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.ShardCommits;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.format.EntryCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -106,14 +109,19 @@ public sealed interface LookupMessage extends Message {
         }
     }
 
-    /** Reads all selected states of one key at one checkpoint, which is {@code floor} or a later one. With {@code checksStagedSegments}, the result may be final. */
+    /**
+     * Reads all selected states of one key at one checkpoint, which is {@code floor} or a later one.
+     *
+     * @param checksStagedSegments whether the result may be final, which it is not if the replica has a later {@code placementVersion}
+     */
     record KeyQuery(
             long queryId,
             int shard,
             CheckpointId floor,
             byte[] key,
             StateSelection selection,
-            boolean checksStagedSegments) {}
+            boolean checksStagedSegments,
+            int placementVersion) {}
 
     record LookupRequest(long historyId, int jobId, List<KeyQuery> queries) implements LookupMessage {
         /** Bounds the work of a reader thread between two responses. */
@@ -130,13 +138,14 @@ public sealed interface LookupMessage extends Message {
         OK,
         /** This replica cannot answer now; another one may. */
         UNAVAILABLE,
-        QUOTA_EXCEEDED,
-        /** A value has 1 MiB or more. */
-        TOO_LARGE
+        QUOTA_EXCEEDED
     }
 
     /** Entries in the format of {@code Entries}, expired ones included. It has at least one unless {@code isLast}. */
     record EntryPage(byte[] entries, boolean isLast) {}
+
+    /** A cell of 1 MiB or more, which a result has without its value. Only the reader knows whether it is expired. */
+    record OmittedValue(int stateId, long expiry) {}
 
     /**
      * If the status is OK, it has one cell per selected value state and each selected page.
@@ -149,13 +158,35 @@ public sealed interface LookupMessage extends Message {
             CheckpointId checkpoint,
             byte[] cells,
             List<EntryPage> pages,
-            boolean isFinal) {
+            boolean isFinal,
+            List<OmittedValue> omittedValues) {
         public static KeyResult createRefusal(KeyQuery query, KeyStatus status) {
-            return new KeyResult(query.queryId(), status, CheckpointId.INITIAL, new byte[0], List.of(), false);
+            return new KeyResult(
+                    query.queryId(), status, CheckpointId.INITIAL, new byte[0], List.of(), false, List.of());
         }
 
         public KeyResult markFinal() {
-            return new KeyResult(queryId, status, checkpoint, cells, pages, true);
+            return new KeyResult(queryId, status, checkpoint, cells, pages, true, omittedValues);
+        }
+
+        /** Returns whether the live entries depend on the checkpoint's watermark. */
+        public boolean hasExpiringCell() {
+            EntryCursor cursor = new EntryCursor();
+            for (ByteReader reader = new ByteReader(cells); reader.getRemainingBytes() > 0; ) {
+                cursor.readCell(reader);
+                if (cursor.getExpiry() != State.NO_EXPIRY) {
+                    return true;
+                }
+            }
+            for (EntryPage page : pages) {
+                for (ByteReader reader = new ByteReader(page.entries()); reader.getRemainingBytes() > 0; ) {
+                    cursor.readEntry(reader);
+                    if (cursor.getExpiry() != State.NO_EXPIRY) {
+                        return true;
+                    }
+                }
+            }
+            return false;
         }
 
         public long countBytes() {

@@ -7,6 +7,7 @@ import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
 import io.keylane.protocol.message.LookupMessage.Subscription;
 import io.keylane.protocol.message.LookupMessage.TermReport;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.Transport;
@@ -22,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * coordinators confirmed it, however late its notice arrives. The last view outlives its leader, but may be outdated while {@link
  * #isLeaderSilent}.
  *
- * <p>Thread ownership: the main loop, except {@link #getLatestView} and {@link #getNoticeAgeNanos}.
+ * <p>Thread ownership: the main loop, except {@link #getLatestView}, {@link #getNoticeAgeNanos} and {@link #isIsolated}.
  */
 final class JobFollower {
     private static final long MAX_RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ISOLATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private record SupersededView(JobView view, long confirmedNanos) {}
 
@@ -42,6 +44,7 @@ final class JobFollower {
     private volatile @Nullable JobView latestView;
     private volatile @Nullable JobNotice latestNotice;
     private volatile long noticeNanos;
+    private volatile long contactNanos;
 
     /** Until this time, no commit had followed those of {@code latestView}. */
     private long confirmedNanos;
@@ -53,6 +56,7 @@ final class JobFollower {
         this.jobName = jobName;
         this.maxStalenessNanos = maxStaleness.toNanos();
         this.noticeNanos = loop.getNanos();
+        this.contactNanos = noticeNanos;
         this.confirmedNanos = noticeNanos - maxStalenessNanos;
         this.confirmations = new LeaderConfirmations(coordinators.size());
         coordinators.forEach(transport::registerEndpoint);
@@ -63,7 +67,19 @@ final class JobFollower {
         var subscription = new Subscription(jobName, view == null ? null : view.getVersion(), loop.getNanos());
         coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), subscription));
         discardStaleViews();
+        if (!isLeaderSilent() || (view != null && reachesStorage(view))) {
+            contactNanos = loop.getNanos();
+        }
         loop.schedule(Math.min(MAX_RENEWAL_INTERVAL_NANOS, maxStalenessNanos / 4), this::renewSubscription);
+    }
+
+    private boolean reachesStorage(JobView view) {
+        return view.getLayout().placement().nodes().stream()
+                .anyMatch(node -> transport.isConnected(node.name(), TrafficClass.REQUEST));
+    }
+
+    boolean isIsolated() {
+        return loop.getNanos() - contactNanos >= ISOLATION_TIMEOUT_NANOS;
     }
 
     void handleReport(String coordinatorName, TermReport report) {

@@ -5,6 +5,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.LookupMessage.JobLayout;
 import io.keylane.protocol.message.LookupMessage.JobNotice;
 import io.keylane.protocol.message.LookupMessage.LayoutVersion;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,10 +15,12 @@ public final class JobView {
     private final JobNotice notice;
     private final JobLayout layout;
     private final Map<String, long[]> expiryWatermarks = new HashMap<>();
+    private final BitSet movingShards = new BitSet(0);
 
     public JobView(JobNotice notice, JobLayout layout) {
         this.notice = notice;
         this.layout = layout;
+        layout.placement().moves().forEach(move -> movingShards.set(move.shard()));
         notice.expiryWatermarks().forEach((operator, bytes) -> {
             ByteReader differences = new ByteReader(bytes);
             long[] watermarks = new long[layout.placement().getShardCount()];
@@ -43,6 +46,10 @@ public final class JobView {
     /** Returns the watermark at which the state of a declared {@code operator} is expired. */
     public long getExpiryWatermark(String operator, int shard) {
         return Objects.requireNonNull(expiryWatermarks.get(operator), operator)[shard];
+    }
+
+    boolean isMoving(int shard) {
+        return movingShards.get(shard);
     }
 
     long getRevision() {

@@ -7,13 +7,14 @@ import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.LookupMessage.EntryPage;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
+import io.keylane.protocol.message.LookupMessage.OmittedValue;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The selected states of one key at one completed checkpoint, which {@code view} describes. Omits expired entries. */
+/** The selected states of one key at one completed checkpoint. {@code view} describes it, or an earlier one of its attempt if no entry expires. Omits expired entries. */
 public record KeyState(JobView view, int shard, StateSelection selection, KeyResult result) {
     /** {@code mapKey} is the position of a list's element. */
     public record Element(byte[] mapKey, byte[] value) {}
@@ -54,6 +55,33 @@ public record KeyState(JobView view, int shard, StateSelection selection, KeyRes
             }
         }
         return new ElementPage(elements, page.isLast() ? null : Arrays.copyOf(mapKey, mapKey.length + 1));
+    }
+
+    /** Returns whether an unexpired value is too large for a lookup. */
+    boolean lacksLiveValue() {
+        for (OmittedValue value : result.omittedValues()) {
+            StateSchema schema = getSchema(value.stateId());
+            if (schema.resolveTtlHistory()
+                    .isUnexpired(value.expiry(), view.getExpiryWatermark(schema.operator(), shard))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the size of the unexpired values and map keys. */
+    long countLiveBytes() {
+        long byteCount = 0;
+        for (int index = 0; index < selection.valueStateIds().length; index++) {
+            byte[] value = findValue(index);
+            byteCount += value == null ? 0 : value.length;
+        }
+        for (int index = 0; index < selection.countPages(); index++) {
+            for (Element element : getPage(index).elements()) {
+                byteCount += element.mapKey().length + element.value().length;
+            }
+        }
+        return byteCount;
     }
 
     /** Returns what {@code KeyContext.getExpiryWatermark} does. */

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a job's committed state by key, without an attempt or a pin. Each key goes to its shard's first replica, which has the
@@ -35,7 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Invariant: a result is accepted only at a checkpoint that a leader has announced as the shard's commit. That notice has the
  * formats and expiry watermarks of exactly this checkpoint. While the leader is silent, two of the three replicas must give a final
- * result: one of them has each later segment that is committed.
+ * result instead: one of them has each later segment that is committed, or knows of the move that has replaced it.
  *
  * <p>Thread ownership: the main loop, on which results also complete. Any thread may call the methods that do not handle messages.
  */
@@ -108,6 +109,11 @@ public final class LookupClient implements MessageHandler {
     /** Returns the time since a leading coordinator last described the job. */
     public long getNoticeAgeNanos() {
         return follower.getNoticeAgeNanos();
+    }
+
+    /** Returns whether the client has been connected to no coordinator and no storage node for several seconds. */
+    public boolean isIsolated() {
+        return follower.isIsolated();
     }
 
     /** Returns the number of hedges and retries. */
@@ -196,8 +202,15 @@ public final class LookupClient implements MessageHandler {
         }
         CheckpointId oldestCommit = follower.getOldestView().getCommit(key.shard);
         CheckpointId floor = oldestCommit.isAfter(key.floor) ? oldestCommit : key.floor;
-        var query =
-                new KeyQuery(queryId, key.shard, floor, key.key, pending.lookup.selection(), follower.isLeaderSilent());
+        int placementVersion = follower.getLatestView().getVersion().placementVersion();
+        var query = new KeyQuery(
+                queryId,
+                key.shard,
+                floor,
+                key.key,
+                pending.lookup.selection(),
+                follower.isLeaderSilent(),
+                placementVersion);
         key.nextReplicaIndex = batcher.addQuery(follower.getLatestView(), query, key.nextReplicaIndex) + 1;
         return queryId;
     }
@@ -226,11 +239,6 @@ public final class LookupClient implements MessageHandler {
             } else {
                 tryAcceptResult(pending, key, result);
             }
-        } else if (result.status() == KeyStatus.TOO_LARGE) {
-            failLookup(
-                    pending,
-                    Reason.TOO_LARGE,
-                    "keys[%d] has a value of 1 MiB or more; read it with keylane state get".formatted(keyIndex));
         } else if (result.status() == KeyStatus.QUOTA_EXCEEDED && !isRepetition) {
             // Another replica would spend more on the key, and take that memory from the job.
             failLookup(
@@ -240,17 +248,30 @@ public final class LookupClient implements MessageHandler {
         }
     }
 
+    /** Without its notice, a later checkpoint is usable only if it has the known catalog, and the result depends on no watermark. */
     private boolean needsQuorum(PendingKey key, KeyResult result) {
-        return follower.isLeaderSilent() && follower.findView(key.shard, result.checkpoint()) != null;
+        if (!follower.isLeaderSilent()) {
+            return false;
+        }
+        CheckpointId commit = follower.getLatestView().getCommit(key.shard);
+        return result.checkpoint().equals(commit)
+                || (result.checkpoint().isAfter(commit)
+                        && result.checkpoint().attempt() == commit.attempt()
+                        && !result.hasExpiringCell());
     }
 
     /** Accepts the result of a second replica, unless another result has shown that a later checkpoint is complete. */
     private void handleQuorumResult(PendingLookup pending, int keyIndex, String nodeName, KeyResult result) {
         PendingKey key = pending.keys.get(keyIndex);
-        if (key.earlyResult != null) {
+        JobView view = follower.getLatestView();
+        if (key.earlyResult != null || key.floor.isAfter(result.checkpoint())) {
             return;
+        } else if (result.checkpoint().isAfter(key.floor) && result.checkpoint().isAfter(view.getCommit(key.shard))) {
+            // One replica alone may be between two checkpoints.
+            key.floor = result.checkpoint();
+            key.unconfirmedNodeName = null;
         }
-        if (!result.isFinal()) {
+        if (!result.isFinal() || view.isMoving(key.shard)) {
             key.hasOpenResult = true;
             if (key.transmissionCount < Placement.REPLICA_COUNT) {
                 sendQuery(pending, keyIndex);
@@ -263,7 +284,7 @@ public final class LookupClient implements MessageHandler {
             if (key.responseCount < key.transmissionCount) {
                 hedgeBudget.refundHedge();
             }
-            tryAcceptResult(pending, key, result);
+            retainResult(pending, key, result, view, false);
         }
     }
 
@@ -271,30 +292,49 @@ public final class LookupClient implements MessageHandler {
         JobView view = follower.findView(key.shard, result.checkpoint());
         boolean isEarly = view == null
                 && result.checkpoint().isAfter(follower.getLatestView().getCommit(key.shard));
+        retainResult(pending, key, result, view, isEarly);
+    }
+
+    /** Accepts {@code result} if it has a {@code view}, keeps it for its notice if {@code isEarly}, and otherwise drops it. */
+    private void retainResult(
+            PendingLookup pending, PendingKey key, KeyResult result, @Nullable JobView view, boolean isEarly) {
         long addedBytes = (view != null || isEarly ? result.countBytes() : 0)
                 - (key.earlyResult == null ? 0 : key.earlyResult.countBytes());
         pending.resultBytes += addedBytes;
         pendingBytes += addedBytes;
         key.earlyResult = isEarly ? result : null;
-        if (pending.resultBytes > MAX_RESULT_BYTES) {
-            failLookup(
-                    pending,
-                    Reason.TOO_LARGE,
-                    "The results exceed %d MiB; request fewer keys, states or entries"
-                            .formatted(MAX_RESULT_BYTES >> 20));
-        } else if (pendingBytes > MAX_PENDING_BYTES) {
+        if (pendingBytes > MAX_PENDING_BYTES) {
             failLookup(
                     pending, Reason.OVERLOADED, "More than %d MiB are being read".formatted(MAX_PENDING_BYTES >> 20));
         } else if (isEarly) {
             lookupsAwaitingNotice.add(pending);
         } else if (view != null) {
-            key.state = new KeyState(view, key.shard, pending.lookup.selection(), result);
-            if (++pending.finishedKeyCount == pending.keys.size()) {
-                endLookup(pending);
-                pending.future.complete(pending.keys.stream()
-                        .map(finished -> Objects.requireNonNull(finished.state))
-                        .toList());
-            }
+            finishKey(pending, key, new KeyState(view, key.shard, pending.lookup.selection(), result));
+        }
+    }
+
+    private void finishKey(PendingLookup pending, PendingKey key, KeyState state) {
+        key.state = state;
+        // Smaller results cannot reach the limit together, which saves decoding them.
+        pending.liveBytes +=
+                state.result().countBytes() > MAX_RESULT_BYTES / MAX_KEY_COUNT ? state.countLiveBytes() : 0;
+        if (state.lacksLiveValue()) {
+            failLookup(
+                    pending,
+                    Reason.TOO_LARGE,
+                    "keys[%d] has a value of 1 MiB or more; read it with keylane state get"
+                            .formatted(pending.keys.indexOf(key)));
+        } else if (pending.liveBytes > MAX_RESULT_BYTES) {
+            failLookup(
+                    pending,
+                    Reason.TOO_LARGE,
+                    "The results exceed %d MiB; request fewer keys, states or entries"
+                            .formatted(MAX_RESULT_BYTES >> 20));
+        } else if (++pending.finishedKeyCount == pending.keys.size()) {
+            endLookup(pending);
+            pending.future.complete(pending.keys.stream()
+                    .map(finished -> Objects.requireNonNull(finished.state))
+                    .toList());
         }
     }
 
@@ -344,7 +384,7 @@ public final class LookupClient implements MessageHandler {
         if (key.earlyResult != null) {
             return "no leading coordinator has confirmed checkpoint %s".formatted(key.earlyResult.checkpoint());
         } else if (key.hasOpenResult) {
-            return "no leading coordinator is reachable, and a checkpoint after %s may have completed and changed the key"
+            return "no leading coordinator is reachable, and a checkpoint after %s may have completed and changed the key, or its shard may have moved"
                     .formatted(commit);
         } else if (key.unconfirmedNodeName != null) {
             return "no leading coordinator is reachable, and only replica '%s' of shard %d has answered; 2 are required"

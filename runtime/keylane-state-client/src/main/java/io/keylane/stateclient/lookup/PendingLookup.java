@@ -14,7 +14,7 @@ final class PendingLookup {
     static final class PendingKey {
         final byte[] key;
         final int shard;
-        final CheckpointId floor;
+        CheckpointId floor;
         int nextReplicaIndex;
         int transmissionCount;
         int responseCount;
@@ -49,6 +49,7 @@ final class PendingLookup {
     int timeoutCount;
     int finishedKeyCount;
     long resultBytes;
+    long liveBytes;
     boolean isEnded;
 
     /** Whether the latencies of the keys adjust the hedge delay. */

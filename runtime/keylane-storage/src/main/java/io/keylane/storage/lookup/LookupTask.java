@@ -3,12 +3,14 @@ package io.keylane.storage.lookup;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.message.LookupMessage.EntryPage;
 import io.keylane.protocol.message.LookupMessage.KeyQuery;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
 import io.keylane.protocol.message.LookupMessage.KeyStatus;
+import io.keylane.protocol.message.LookupMessage.OmittedValue;
 import io.keylane.protocol.message.LookupMessage.PageRange;
 import io.keylane.protocol.message.LookupMessage.StateSelection;
 import io.keylane.storage.replica.JobReplica;
@@ -21,6 +23,7 @@ import io.keylane.store.StateStore;
 import io.keylane.store.StoreException;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the main loop, except {@link #readStore}.
  */
 final class LookupTask {
-    /** A page ends with the entry that reaches this size. */
+    /** Only a page of one entry exceeds this size. */
     private static final int MAX_PAGE_BYTES = 64 << 10;
 
     /** The keys that remain at this size are refused, and the client asks for them again. */
@@ -100,8 +103,10 @@ final class LookupTask {
         return results;
     }
 
-    private static KeyResult checkStagedSegments(KeyRead read) {
+    /** After a move, other nodes can commit without this one. */
+    private KeyResult checkStagedSegments(KeyRead read) {
         return read.query.checksStagedSegments()
+                        && read.query.placementVersion() >= job.getPlacementVersion()
                         && read.result.status() == KeyStatus.OK
                         && !StagedChanges.canChangeResult(read.shard, read.query, read.result)
                 ? read.result.markFinal()
@@ -176,16 +181,18 @@ final class LookupTask {
         StateSelection selection = read.query.selection();
         ByteWriter cells = new ByteWriter();
         EntryCursor cursor = new EntryCursor();
-        boolean isTooLarge = false;
+        List<OmittedValue> omittedValues = new ArrayList<>();
         for (int stateId : selection.valueStateIds()) {
             cursor.readCell(batchCells);
             if (!LargeCells.isLarge(cursor.getCellLength())) {
                 cells.writeBytes(batchCells.getArray(), cursor.getCellOffset(), cursor.getCellLength());
                 continue;
             }
-            byte[] entry = scanPage(read, stateId, new byte[0], 1).entries();
+            byte[] entry = scanPage(read, new PageRange(stateId, new byte[0], 1), omittedValues)
+                    .entries();
             if (entry.length == 0) {
-                isTooLarge = true;
+                // A segment or a merge has removed it since the read of the batch.
+                Entries.writeAbsentCell(cells);
             } else {
                 cursor.readEntry(new ByteReader(entry));
                 cells.writeBytes(entry, cursor.getCellOffset(), cursor.getCellLength());
@@ -193,28 +200,47 @@ final class LookupTask {
         }
         List<EntryPage> pages = new ArrayList<>();
         for (int index = 0; index < selection.countPages(); index++) {
-            PageRange range = selection.getPage(index);
-            EntryPage page = scanPage(read, range.stateId(), range.start(), range.size());
-            isTooLarge |= page.entries().length == 0 && !page.isLast();
-            pages.add(page);
+            pages.add(scanPage(read, selection.getPage(index), omittedValues));
         }
-        return isTooLarge
-                ? KeyResult.createRefusal(read.query, KeyStatus.TOO_LARGE)
-                : new KeyResult(read.query.queryId(), KeyStatus.OK, checkpoint, cells.toByteArray(), pages, false);
+        return new KeyResult(
+                read.query.queryId(), KeyStatus.OK, checkpoint, cells.toByteArray(), pages, false, omittedValues);
     }
 
-    private EntryPage scanPage(KeyRead read, int stateId, byte[] pageStart, int pageSize) {
+    /** A page that starts with a cell of 1 MiB or more has only that entry, whose value it adds to {@code omittedValues} instead. */
+    private EntryPage scanPage(KeyRead read, PageRange page, List<OmittedValue> omittedValues) {
         ByteWriter writer = new ByteWriter();
-        StorageKeys.writeStatePrefix(writer, stateId, read.query.key());
+        StorageKeys.writeStatePrefix(writer, page.stateId(), read.query.key());
         byte[] prefix = writer.toByteArray();
         var range = new ScanRange(
-                StorageKeys.concatenate(prefix, pageStart),
+                StorageKeys.concatenate(prefix, page.start()),
                 StorageKeys.getPrefixEnd(prefix),
-                pageSize,
+                page.size(),
                 MAX_PAGE_BYTES,
                 cellBytes -> false);
         writer.truncate(0);
         boolean isLast = store.scanEntries(read.shard.getStoreShard(), range, writer);
-        return new EntryPage(writer.toByteArray(), isLast);
+        if (!isLast && writer.getSize() == 0) {
+            isLast = store.scanEntries(read.shard.getStoreShard(), range.selectFirstEntryWithoutValue(), writer);
+            if (writer.getSize() > 0) {
+                EntryCursor entry = new EntryCursor();
+                entry.readEntry(new ByteReader(writer.toByteArray()));
+                omittedValues.add(new OmittedValue(page.stateId(), entry.getExpiry()));
+            }
+        }
+        return limitPage(writer.toByteArray(), isLast);
+    }
+
+    /** The store ends a page only after the entry that reaches its size. */
+    private static EntryPage limitPage(byte[] entries, boolean isLast) {
+        if (entries.length <= MAX_PAGE_BYTES) {
+            return new EntryPage(entries, isLast);
+        }
+        int lastOffset = 0;
+        for (int offset = 0; offset < entries.length; offset = Entries.findEntryEnd(entries, offset)) {
+            lastOffset = offset;
+        }
+        return lastOffset == 0
+                ? new EntryPage(entries, isLast)
+                : new EntryPage(Arrays.copyOf(entries, lastOffset), false);
     }
 }

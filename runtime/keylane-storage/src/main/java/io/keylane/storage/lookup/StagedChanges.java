@@ -2,10 +2,8 @@ package io.keylane.storage.lookup;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.state.State;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
-import io.keylane.protocol.message.LookupMessage.EntryPage;
 import io.keylane.protocol.message.LookupMessage.KeyQuery;
 import io.keylane.protocol.message.LookupMessage.KeyResult;
 import io.keylane.storage.replica.ShardReplica;
@@ -22,24 +20,12 @@ final class StagedChanges {
     static boolean canChangeResult(ShardReplica shard, KeyQuery query, KeyResult result) {
         if (shard.getTip().equals(result.checkpoint())) {
             return false;
-        } else if (!shard.getCommitted().equals(result.checkpoint()) || hasExpiringCell(result)) {
+        } else if (!shard.getCommitted().equals(result.checkpoint()) || result.hasExpiringCell()) {
             return true;
         }
         List<byte[]> prefixes = listStatePrefixes(query);
         return shard.mayHaveStagedEntries(entries ->
                 hasEntry(entries, entry -> prefixes.stream().anyMatch(prefix -> hasKeyPrefix(entries, entry, prefix))));
-    }
-
-    private static boolean hasExpiringCell(KeyResult result) {
-        Predicate<EntryCursor> expires = cell -> cell.getExpiry() != State.NO_EXPIRY;
-        EntryCursor cell = new EntryCursor();
-        for (ByteReader cells = new ByteReader(result.cells()); cells.getRemainingBytes() > 0; ) {
-            cell.readCell(cells);
-            if (expires.test(cell)) {
-                return true;
-            }
-        }
-        return result.pages().stream().map(EntryPage::entries).anyMatch(entries -> hasEntry(entries, expires));
     }
 
     private static List<byte[]> listStatePrefixes(KeyQuery query) {

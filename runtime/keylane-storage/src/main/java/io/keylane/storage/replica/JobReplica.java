@@ -466,7 +466,7 @@ public final class JobReplica {
         return shards.get(index);
     }
 
-    int getPlacementVersion() {
+    public int getPlacementVersion() {
         return placementVersion;
     }
 

@@ -79,11 +79,12 @@ public final class MemoryStateStore implements StateStore {
                 if (range.toKey().length > 0 && Arrays.compareUnsigned(entry.getKey(), range.toKey()) >= 0) {
                     break;
                 }
-                if (range.isPageFull(entryCount++, entries.getSize() - startSize)) {
+                if (range.isPageFull(entryCount++, entries.getSize() - startSize)
+                        || !range.tryAdmitCell(entry.getValue().length)) {
                     return false;
                 }
                 Entries.writeKey(entries, entry.getKey(), 0, entry.getKey().length);
-                entries.writeBytes(entry.getValue());
+                range.appendCell(entries, entry.getValue(), 0, entry.getValue().length);
             }
             return true;
         }

@@ -35,7 +35,7 @@ public final class LookupReader {
     public static final Duration TIMEOUT = Duration.ofMillis(500);
     public static final Duration MAX_STALENESS = Duration.ofSeconds(1);
 
-    private static final List<String> KEYS =
+    public static final List<String> ALL_KEYS =
             IntStream.range(0, 10).mapToObj(Program::formatKey).toList();
     private static final long MAX_PAUSE_NANOS = Duration.ofMillis(40).toNanos();
 
@@ -44,6 +44,8 @@ public final class LookupReader {
     private final RandomGenerator random;
     private final LookupClient client;
     private Set<StateSchema.Kind> collectionKinds = Set.of(StateSchema.Kind.MAP, StateSchema.Kind.LIST);
+    private List<String> keys = ALL_KEYS;
+    private boolean omitsExpiringStates;
     private @Nullable KeyState previousState;
 
     public LookupReader(TestCluster cluster) {
@@ -63,6 +65,14 @@ public final class LookupReader {
     /** Makes later lookups omit maps and lists, whose pages exhaust the quota at a high rate. */
     public void omitCollections() {
         collectionKinds = Set.of();
+    }
+
+    public void selectOnlyStatesWithoutTtl() {
+        omitsExpiringStates = true;
+    }
+
+    public void selectKey(String key) {
+        keys = List.of(key);
     }
 
     /** Starts one lookup. */
@@ -94,6 +104,7 @@ public final class LookupReader {
         List<StateSchema> schemas = view.getLayout().catalog().schemas();
         Function<Set<StateSchema.Kind>, int[]> selectIds = kinds -> IntStream.range(0, schemas.size())
                 .filter(id -> kinds.contains(schemas.get(id).kind())
+                        && !(omitsExpiringStates && schemas.get(id).state().startsWith("expiring"))
                         && !schemas.get(id).operator().equals(WindowProgram.OPERATOR))
                 .toArray();
         var selection = new StateSelection(
@@ -108,12 +119,12 @@ public final class LookupReader {
                 : CheckpointId.INITIAL;
         return client.readKeys(new Lookup(
                         view,
-                        KEYS.stream().map(key -> key.getBytes(UTF_8)).toList(),
+                        keys.stream().map(key -> key.getBytes(UTF_8)).toList(),
                         selection,
-                        Collections.nCopies(KEYS.size(), minimum)))
+                        Collections.nCopies(keys.size(), minimum)))
                 .thenApply(states -> {
-                    IntStream.range(0, KEYS.size())
-                            .forEach(index -> checkState(KEYS.get(index), states.get(index), minimum));
+                    IntStream.range(0, keys.size())
+                            .forEach(index -> checkState(keys.get(index), states.get(index), minimum));
                     previousState = states.get(random.nextInt(states.size()));
                     return states;
                 });

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 /** Loads jobs into the command's own process, to validate their arguments and to use their serializers. */
 public final class Jobs {
     private static final Pattern STACK_FRAME_BOUNDARY = Pattern.compile("\n(?=\t|Caused by: )");
+    private static final Pattern STACK_FRAME = Pattern.compile("\t+(at .*|\\.{3} \\d+ more)");
 
     private Jobs() {}
 
@@ -80,9 +81,10 @@ public final class Jobs {
 
     /** A job refuses its arguments with an {@link IllegalArgumentException}, and a connector describes its own failure. A {@link LinkageError} names the missing code. Others need their stack trace. */
     private static String describeFailure(Throwable exception, ArgumentMask mask) {
-        if (exception instanceof IllegalArgumentException
-                || exception instanceof ConnectorException
-                || exception instanceof ConnectorUnavailableException) {
+        if (exception instanceof IllegalArgumentException) {
+            return mask.maskDerivedText(String.valueOf(exception.getMessage()), exception);
+        }
+        if (exception instanceof ConnectorException || exception instanceof ConnectorUnavailableException) {
             return mask.maskValues(String.valueOf(exception.getMessage()));
         }
         if (exception instanceof LinkageError && exception.getMessage() != null) {
@@ -91,7 +93,7 @@ public final class Jobs {
         StringWriter trace = new StringWriter();
         exception.printStackTrace(new PrintWriter(trace));
         return Arrays.stream(STACK_FRAME_BOUNDARY.split(trace.toString().strip(), -1))
-                .map(text -> text.startsWith("\tat ") ? text : mask.maskValues(text))
+                .map(text -> STACK_FRAME.matcher(text).matches() ? text : mask.maskDerivedText(text, exception))
                 .collect(Collectors.joining("\n"));
     }
 

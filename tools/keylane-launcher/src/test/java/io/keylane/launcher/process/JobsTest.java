@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each version of the job refuses to define a graph, with a message that names the version. */
@@ -85,6 +86,20 @@ class JobsTest {
                 .hasNoCause();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            --enum    | No enum constant <hidden>
+            --base64  | The key <hidden>= has expired
+            --bytes   | The bytes [<hidden>] are no key
+            --cause   | Caused by: java.lang.NumberFormatException: For input string: "<hidden>"
+            """)
+    void hidesTransformedArguments(String option, String expectedText) {
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of(option, "9f2c4e7ab1d"), List.of(), false))
+                .hasMessageContaining(expectedText)
+                .message()
+                .doesNotContainIgnoringCase("4e7ab");
+    }
+
     @Test
     void leavesClassesOfJobVisibleToItsConnectors() {
         assertLoadResult(List.of(), "version-1");
@@ -136,6 +151,15 @@ class JobsTest {
                                 case "--AssertionError" -> throw new AssertionError(arguments.get(1));
                                 case "--UnsatisfiedLinkError" -> throw new UnsatisfiedLinkError(arguments.get(1));
                                 case "--Throwable" -> throwUnchecked(new Throwable(arguments.get(1)));
+                                case "--enum" -> Thread.State.valueOf(arguments.get(1).toUpperCase());
+                                case "--base64" -> throw new IllegalArgumentException("The key "
+                                        + java.util.Base64.getEncoder().encodeToString(arguments.get(1).getBytes()) + " has expired");
+                                case "--bytes" -> throw new IllegalArgumentException(
+                                        "The bytes " + java.util.Arrays.toString(arguments.get(1).getBytes()) + " are no key");
+                                case "--cause" -> {
+                                    try { Long.parseLong(arguments.get(1).substring(1)); }
+                                    catch (RuntimeException cause) { throw new IllegalStateException("Cannot parse", cause); }
+                                }
                             }
                             throw new IllegalStateException("Cannot connect", new Exception(arguments.get(1)));
                         }

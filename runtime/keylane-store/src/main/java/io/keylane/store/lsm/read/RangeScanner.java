@@ -66,9 +66,11 @@ public final class RangeScanner {
                         || !range.tryAdmitCell(entry.getCellLength())) {
                     return false;
                 }
-                entry.loadValue();
+                if (!range.omitsValues()) {
+                    entry.loadValue();
+                }
                 Entries.writeKey(entries, entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
-                entries.writeBytes(entry.getCellArray(), entry.getCellOffset(), entry.getCellLength());
+                range.appendCell(entries, entry.getCellArray(), entry.getCellOffset(), entry.getCellLength());
             }
         }
         return true;
