@@ -10,5 +10,4 @@
 | backups-remaining | A bucket refuses all writes. `savepoint delete` removes the manifest, fails, and frees no run. Release 0.4.0 wrote nothing for a deletion. | `failsToDeleteRunsFromBucketThatRefusesWrites` |
 | operator-6, erasure-4 | An S3 savepoint is interrupted twice, and keeps the replaced or erased runs of the first attempt. | `failsToDeleteOutdatedRunOfEarlierAttemptBeforeManifest` |
 | listed-17 | The wrapped key of a manifest of 0.4.0 replaces that of a later increment, whose edited manifest then needs no signature. | `ManifestEnvelopeTest.failsToRefuseEditedManifestWithWrappedKeyOfEarlierRelease` |
-| erasure-11 | A savepoint is deleted through another address of its S3 server, and stays listed. | `BucketUpdateTest.failsToRecognizeOtherAddressOfSameServer` |
 

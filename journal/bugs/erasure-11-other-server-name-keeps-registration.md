@@ -6,8 +6,12 @@
 
 **Fix.** Two names also match if they resolve to a common address and have the same port.
 
-**Test.** `BucketUpdateTest.recognizesOtherNameOfSameServer`.
+With another address, `savepoint delete` asks the registered one (`ServerAlias`). It removes the registration if that had the same manifest before the deletion, and has nothing afterwards.
 
-**Remains.** S3 has no id of a server that a replica would not share. Names with other addresses still need `savepoint forget`, and two services behind one address and port count as one.
+**Rejected.** An id of the server. S3 has none that a replica would not share: ETags, version ids and modification times are replicated.
 
-**Cost.** Up to two name lookups per savepoint of another endpoint.
+**Tests.** `BucketUpdateTest.recognizesOtherNameOfSameServer` and `confirmsDeletionAtRegisteredAddressButNotAtReplica`.
+
+**Limits.** Without an answer from the registered address, or for an interrupted savepoint, there is no evidence, and `savepoint forget` is needed. An erasure through another address still names the savepoint. Two services behind one address and port count as one.
+
+**Cost.** Up to two name lookups per savepoint of another endpoint, and up to 20 s for its deletion.

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkSystemSetting;
@@ -37,12 +38,16 @@ public final class S3StoreFactory implements ObjectStoreFactory {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
 
     @Override
-    public ObjectStore openStore(Configuration configuration) throws IOException {
+    public ObjectStore openStore(Configuration configuration, @Nullable String serverName) throws IOException {
         // At the debug level, these libraries log session tokens and the bodies of requests.
         System.setProperty("org.slf4j.simpleLogger.log.software.amazon", "error");
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.hc", "error");
         try {
-            Optional<URI> endpoint = findEndpoint(configuration);
+            Optional<URI> configured = findEndpoint(configuration);
+            Optional<URI> endpoint = serverName == null
+                    ? configured
+                    : Optional.of(ObjectStoreSettings.parseEndpoint(
+                            configured.map(URI::getScheme).orElse("https") + "://" + serverName));
             S3ClientBuilder builder = createBuilder().region(findRegion(configuration));
             // Other servers than Amazon's rarely have a host name per bucket.
             endpoint.ifPresent(uri -> builder.endpointOverride(uri).forcePathStyle(true));

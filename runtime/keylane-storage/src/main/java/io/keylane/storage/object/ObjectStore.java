@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public interface ObjectStore {
     /** The service that the module {@code keylane-s3} provides. */
     interface ObjectStoreFactory {
-        ObjectStore openStore(Configuration configuration) throws IOException;
+        /** A non-null {@code serverName}, as {@link #getServerName} returns it, replaces the host and port of the configured endpoint. */
+        ObjectStore openStore(Configuration configuration, @Nullable String serverName) throws IOException;
     }
 
     /** {@code version} changes with the content. */

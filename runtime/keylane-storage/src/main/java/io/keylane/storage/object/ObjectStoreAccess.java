@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A process's {@link ObjectStore}, which is opened at its first use, and the threads for its blocking calls. Thread-safe. */
 public final class ObjectStoreAccess {
     public static final ObjectStoreAccess NONE = new ObjectStoreAccess(
-            () -> {
+            serverName -> {
                 throw new ObjectStoreException("This process has no client for object storage");
             },
             Runnable::run);
@@ -26,7 +26,8 @@ public final class ObjectStoreAccess {
     private static final String CLIENT_DIRECTORY = "s3";
 
     public interface StoreOpener {
-        ObjectStore openStore() throws IOException;
+        /** See {@link ObjectStoreFactory#openStore}. */
+        ObjectStore openStore(@Nullable String serverName) throws IOException;
     }
 
     private final StoreOpener opener;
@@ -42,7 +43,8 @@ public final class ObjectStoreAccess {
     /** The threads are daemons, so that a server which does not answer cannot delay the end of the process. */
     public static ObjectStoreAccess fromConfiguration(Configuration configuration) {
         return new ObjectStoreAccess(
-                () -> loadFactory().openStore(configuration), Executors.newCachedThreadPool(task -> {
+                serverName -> loadFactory().openStore(configuration, serverName),
+                Executors.newCachedThreadPool(task -> {
                     Thread thread = new Thread(task, "object-transfer");
                     thread.setDaemon(true);
                     return thread;
@@ -69,9 +71,14 @@ public final class ObjectStoreAccess {
 
     public synchronized ObjectStore getStore() throws IOException {
         if (store == null) {
-            store = opener.openStore();
+            store = opener.openStore(null);
         }
         return store;
+    }
+
+    /** Returns the access to the server with {@code serverName}, with the same protocol and credentials. */
+    public ObjectStoreAccess selectServer(String serverName) {
+        return new ObjectStoreAccess(unused -> opener.openStore(serverName), executor);
     }
 
     public Executor getExecutor() {

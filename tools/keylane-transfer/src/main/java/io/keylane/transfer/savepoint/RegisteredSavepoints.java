@@ -9,7 +9,9 @@ import io.keylane.storage.object.ObjectStoreException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -70,15 +72,20 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
     /** Deletes the savepoint, and then forgets it, unless it was only a copy of a registered one. */
     public void deleteSavepoint(SavepointStorage storage) throws IOException {
         List<SavepointLocation> locations = new ArrayList<>();
+        Map<SavepointLocation, ServerAlias> aliases = new HashMap<>();
         for (SavepointLocation location : findLocations(storage)) {
             if (isRegisteredStorage(location, storage.access)) {
                 locations.add(location);
+            } else {
+                ServerAlias.findAlias(storage, location.host()).ifPresent(alias -> aliases.put(location, alias));
             }
         }
         if (locations.isEmpty() && storage.isMissing()) {
             throw new StartupException("%s does not exist".formatted(storage));
         }
         storage.deleteSavepoint();
+        aliases.values().removeIf(alias -> !alias.isDeleted());
+        locations.addAll(aliases.keySet());
         locations.forEach(location -> client.registerSavepoint(location, false));
         // A command that has begun another savepoint there may have registered it before that removal.
         if (storage.hasFiles()) {

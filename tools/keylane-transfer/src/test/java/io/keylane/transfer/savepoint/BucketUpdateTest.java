@@ -1,7 +1,6 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.serialization.ByteWriter;
@@ -16,9 +15,11 @@ import io.keylane.storage.object.ObjectStore;
 import io.keylane.storage.object.ObjectStore.MultipartUpload;
 import io.keylane.storage.object.ObjectStoreAccess;
 import io.keylane.storage.object.ObjectStoreSettings;
-import io.keylane.testsupport.KnownIssue;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -171,13 +172,35 @@ class BucketUpdateTest {
         assertThat(first.isOnHost("Amazon S3")).isFalse();
     }
 
-    @KnownIssue("erasure-11: S3 has no id of a server that a replica would not share.")
     @Test
-    void failsToRecognizeOtherAddressOfSameServer() throws IOException {
-        boolean isSameServer = first.isOnHost(first.getHostName().replace("127.0.0.1", "[::1]"));
+    void confirmsDeletionAtRegisteredAddressButNotAtReplica() throws Exception {
+        createSavepoint(first);
+        var replica = new LocalS3Server(directory.resolve("replica"), 0);
+        try {
+            for (Path file : server.listFiles("")) {
+                Path copy = replica.getPath(server.getPath("").relativize(file).toString());
+                Files.copy(
+                        file,
+                        Files.createDirectories(copy.getParent()).resolve(copy.getFileName()),
+                        StandardCopyOption.COPY_ATTRIBUTES);
+            }
+            String replicaName = URI.create(replica.getEnvironment().get("AWS_ENDPOINT_URL_S3"))
+                    .getAuthority();
+            ServerAlias sameServer = ServerAlias.findAlias(
+                            first, first.getHostName().replace("127.0.0.1", "localhost"))
+                    .orElseThrow();
+            ServerAlias otherServer = ServerAlias.findAlias(first, replicaName).orElseThrow();
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(isSameServer).isTrue());
+            first.deleteSavepoint();
+
+            assertThat(sameServer.isDeleted()).isTrue();
+            assertThat(otherServer.isDeleted()).isFalse();
+            createSavepoint(first);
+            assertThat(ServerAlias.findAlias(first, replicaName)).isEmpty();
+            assertThat(ServerAlias.findAlias(first, "Amazon S3")).isEmpty();
+        } finally {
+            replica.stopServer();
+        }
     }
 
     private void verifyOnlySavepoint(SavepointBucket storage) throws IOException {

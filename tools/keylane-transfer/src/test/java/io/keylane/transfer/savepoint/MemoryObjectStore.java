@@ -25,7 +25,7 @@ class MemoryObjectStore implements ObjectStore {
     SavepointStorage openStorage(String key) {
         return new SavepointBucket(
                 new ObjectName("bucket", key),
-                new SavepointAccess(new ObjectStoreAccess(() -> this, Runnable::run), OperatorKeys.NONE));
+                new SavepointAccess(new ObjectStoreAccess(serverName -> this, Runnable::run), OperatorKeys.NONE));
     }
 
     /** Runs before each read or listing. */
