@@ -33,8 +33,29 @@ and has no multipart uploads. 1,000 seeds passed. `BucketRaceTest` scripts singl
 The first interleaver paused all commands equally and briefly, so that no command overtook another, and it missed the ABA of erasure-2. Now a third of them have all the faults.
 The first model counted a round twice if the schedule had kept it before its confirmation, and so failed one seed in which the operator had deleted the other savepoint. It now counts confirmed savepoints that are newer than any that the operator has deleted.
 
-## What remains
+## The manifest's upload as a fence
 
-- A manifest write that arrives after its savepoint's deletion leaves a manifest without runs. No command has confirmed that savepoint since, and a schedule does not count it.
-- On a server without conditional deletions, a delayed DELETE can remove the manifest of a later savepoint with the same name.
-- By reasoning, three delayed requests can still damage a savepoint that reuses a deleted one's name: the PUTs of its former references and of a run arrive before its creation, and a repeated DELETE of that run afterwards.
+Three limits remained of that design: [late requests](bugs/savepoints-7-deletion-damages-repeated-savepoint.md), a deletion that needed a write, and [the runs of earlier attempts](bugs/operator-6-failed-round-fills-backup-disk.md).
+All three need a fact that a repeated request cannot restore. We had assumed that S3 has none, since an ETag depends only on the content, and no condition names a second object. That was wrong: the server chooses the id of a multipart upload, and a completed or aborted one never reopens.
+
+| Option | Verdict |
+|---|---|
+| Tombstones of deleted names | A deletion would leave objects forever, and still need a write. |
+| Requests without retries | A proxy may repeat them too. |
+| Chains of conditional writes | A repetition of the whole chain has the same ETags. |
+| The coordinators' list as the arbiter | Several clusters may share a parent. |
+| Each attempt deletes all earlier ones | Rounds from cron that take longer than their interval would never complete. |
+| **Each attempt opens the upload of its manifest first** | Chosen; `BucketCreation` states the protocol. An attempt counts as ended once the storage nodes lack its pin. |
+
+Only the last was built. Announcements stay: the reads of a collection are no snapshot, so both can miss an object that passes from one savepoint to another.
+Without an announcement, a loss takes two such transfers of one object, each with the deletion of its former holder and each within one of the two reads, while the bucket refuses the collection's write and accepts theirs. A quota refuses all of them.
+
+S3Proxy 4.4.0 does not order an abortion against a completion that has begun, so a creation still checks its runs after the manifest.
+
+`SharedStorePropertyTest` passed 700 seeds; its attempts are wrongly taken for ended or running half of the time. `BucketRaceTest` failed for each of seven planted bugs: no check of the former holder, of `isShareable` or of the open upload;
+no abortion by a deletion; no deletion of ended attempts, or that of running ones; and a required announcement.
+
+## What no client can prevent
+
+On a server without conditional deletions, a delayed DELETE can remove the manifest of a later savepoint with the same name. The manual promises the key `manifest.json`, and a deletion must remove it.
+Such a server applies that request to whatever has the key, and cannot tell a repetition from the first. A client cannot revoke it either. Only another name avoids it, which a schedule always chooses. This is an assumption in the guarantees; `BucketRaceTest.failsToKeepLaterSavepointWhenUnconditionalDeletionIsRepeated` shows it.

@@ -8,6 +8,7 @@
 
 **Test.** `BucketUpdateTest.referencesNoRunOfBaseBeforeIncrementIsRegistered` and `keepsRunsOfBaseForInterruptedIncrementOnlyIfItNeedsThem`, `RunFileTest.sharesBaseFileOnlyByLinksOfCommand`.
 
-**Remains in object storage**; [directories are fixed](operator-6-failed-round-fills-backup-disk.md). A savepoint that was interrupted before a purge, repeated after it and interrupted again keeps the first attempt's runs under the later checkpoint. `status` then does not wait for it; a waiting erasure names it.
+A savepoint that was interrupted before a purge, repeated after it and interrupted again still kept the first attempt's runs under the later checkpoint, so `status` did not wait for it.
+[The fix of operator-6](operator-6-failed-round-fills-backup-disk.md) deletes them before it registers that checkpoint. A purge waits for the first attempt's pin, so that attempt has ended by then.
 
 **Cost.** An increment lists each replica's runs once more.

@@ -10,8 +10,10 @@ An unchanged `wrapped-key` is not written again, since that needs a free block.
 
 **Test.** `SavepointDirectoryTest.deletesOnlyOutdatedRunsOfEarlierAttemptBeforeItCopies`, `completesSavepointAfterUnsyncedRunOfEarlierPinIsDeleted` and `keepsKeyFileOfEarlierAttemptWithSameKey`; `tests/repro/operator/full_backup_disk_blocks_schedule.py`.
 
-**Remains.** In object storage, such runs stay until the manifest or `savepoint delete`; see `BucketRaceTest.failsToDeleteOutdatedRunOfEarlierAttemptBeforeManifest`.
-No lock there tells an interrupted command from a running one. By reasoning, overlapping rounds that deleted each other's references would never complete; that was not built.
+**In object storage,** no lock tells an interrupted command from a running one, and overlapping rounds that deleted each other would never complete. So the references name their checkpoint, and an attempt has ended once the storage nodes lack that pin.
+A command takes over the runs that its own pin has, and deletes the ended attempts, its own earlier ones too; see [the design](../object-store-collection.md#the-manifests-upload-as-a-fence).
+If the bucket refuses that write and they have outdated runs, it deletes them whole, and tries again.
+`BucketRaceTest.deletesOnlyOutdatedRunOfEarlierAttemptBeforeManifest`, `completesSavepointAfterOutdatedRunHasExhaustedQuota` and `keepsAttemptWhoseCheckpointIsStillPinned` test it.
 
 **Cost.** A repeated command lists each replica's runs once more, and deletes the copied runs that only an unreachable replica has.
 An increment or a repeated command now pins again before it copies anything if no replica of one shard answers.

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -83,8 +85,7 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
     }
 
     @Override
-    public boolean tryReplaceObject(ObjectName name, @Nullable String expectedVersion, byte[] bytes)
-            throws IOException {
+    public boolean tryReplaceObject(ObjectName name, String expectedVersion, byte[] bytes) throws IOException {
         Optional<?> response = trySendRequest(
                 "write",
                 name,
@@ -93,15 +94,39 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
                         request -> request.bucket(name.bucket())
                                 .key(name.key())
                                 .contentMD5(Md5Utils.md5AsBase64(bytes))
-                                .ifMatch(expectedVersion)
-                                .ifNoneMatch(expectedVersion == null ? "*" : null),
+                                .ifMatch(expectedVersion),
                         createBody(List.of(bytes))));
-        if (response.isPresent()) {
-            return true;
-        }
-        // A request that is repeated after a lost response conflicts with itself.
+        return response.isPresent() || hasContent(name, bytes);
+    }
+
+    @Override
+    public boolean tryCreateObject(MultipartUpload upload, byte[] bytes) throws IOException {
+        Optional<?> response =
+                trySendRequest("write", upload.name(), Set.of(PRECONDITION_FAILED, NO_SUCH_UPLOAD), () -> {
+                    var request = createCompletion(
+                            upload, List.of(sendPart(upload, 1, List.of(bytes), Md5Utils.md5AsBase64(bytes))));
+                    return sendWithOptionalCondition(hasCondition -> client.completeMultipartUpload(
+                            request.ifNoneMatch(hasCondition ? "*" : null).build()));
+                });
+        return response.isPresent() || hasContent(upload.name(), bytes);
+    }
+
+    /** A request that is repeated after a lost response conflicts with itself. */
+    private boolean hasContent(ObjectName name, byte[] bytes) throws IOException {
         VersionedContent current = readObject(name);
         return current != null && Arrays.equals(current.bytes(), bytes);
+    }
+
+    /** Repeats {@code request} with the argument false if the server does not implement its condition. */
+    private static <T> T sendWithOptionalCondition(Function<Boolean, T> request) {
+        try {
+            return request.apply(true);
+        } catch (S3Exception exception) {
+            if (exception.statusCode() != HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+                throw exception;
+            }
+            return request.apply(false);
+        }
     }
 
     @Override
@@ -118,14 +143,8 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
     public void deleteVersion(ObjectName name, String expectedVersion) throws IOException {
         trySendRequest("delete", name, Set.of(PRECONDITION_FAILED, NO_SUCH_KEY), () -> {
             var request = DeleteObjectRequest.builder().bucket(name.bucket()).key(name.key());
-            try {
-                return client.deleteObject(request.ifMatch(expectedVersion).build());
-            } catch (S3Exception exception) {
-                if (exception.statusCode() != HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
-                    throw exception;
-                }
-                return client.deleteObject(request.ifMatch(null).build());
-            }
+            return sendWithOptionalCondition(hasCondition -> client.deleteObject(
+                    request.ifMatch(hasCondition ? expectedVersion : null).build()));
         });
     }
 
@@ -168,35 +187,45 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
 
     @Override
     public String uploadPart(MultipartUpload upload, int partNumber, List<byte[]> chunks) throws IOException {
-        ObjectName name = upload.name();
         String checksum = Md5Utils.md5AsBase64(openStream(chunks));
-        return sendRequest("write", name, () -> client.uploadPart(
-                        request -> request.bucket(name.bucket())
-                                .key(name.key())
+        return sendRequest("write", upload.name(), () -> sendPart(upload, partNumber, chunks, checksum));
+    }
+
+    private String sendPart(MultipartUpload upload, int partNumber, List<byte[]> chunks, String checksum) {
+        return client.uploadPart(
+                        request -> request.bucket(upload.name().bucket())
+                                .key(upload.name().key())
                                 .uploadId(upload.id())
                                 .partNumber(partNumber)
                                 .contentMD5(checksum),
                         createBody(chunks))
-                .eTag());
+                .eTag();
     }
 
-    @Override
-    public void completeUpload(MultipartUpload upload, List<String> partTags) throws IOException {
-        ObjectName name = upload.name();
+    private static CompleteMultipartUploadRequest.Builder createCompletion(
+            MultipartUpload upload, List<String> partTags) {
         List<CompletedPart> parts = IntStream.range(0, partTags.size())
                 .mapToObj(index -> CompletedPart.builder()
                         .partNumber(index + 1)
                         .eTag(partTags.get(index))
                         .build())
                 .toList();
+        return CompleteMultipartUploadRequest.builder()
+                .bucket(upload.name().bucket())
+                .key(upload.name().key())
+                .uploadId(upload.id())
+                .multipartUpload(content -> content.parts(parts));
+    }
+
+    @Override
+    public void completeUpload(MultipartUpload upload, List<String> partTags) throws IOException {
+        ObjectName name = upload.name();
         Optional<?> response = trySendRequest(
                 "write",
                 name,
                 Set.of(NO_SUCH_UPLOAD),
-                () -> client.completeMultipartUpload(request -> request.bucket(name.bucket())
-                        .key(name.key())
-                        .uploadId(upload.id())
-                        .multipartUpload(content -> content.parts(parts))));
+                () -> client.completeMultipartUpload(
+                        createCompletion(upload, partTags).build()));
         // A request that is repeated after a lost response finds the object instead of the upload.
         if (response.isEmpty()) {
             sendRequest(
@@ -219,10 +248,10 @@ record S3Store(S3Client client, String serverName) implements ObjectStore {
     }
 
     @Override
-    public List<MultipartUpload> listUploads(ObjectName directory) throws IOException {
+    public List<MultipartUpload> listUploads(ObjectName directory, String namePrefix) throws IOException {
         return sendRequest("list the uploads in", directory, () -> client
                 .listMultipartUploadsPaginator(
-                        request -> request.bucket(directory.bucket()).prefix(directory.getChildPrefix()))
+                        request -> request.bucket(directory.bucket()).prefix(directory.getChildPrefix() + namePrefix))
                 .uploads()
                 .stream()
                 .map(upload -> new MultipartUpload(new ObjectName(directory.bucket(), upload.key()), upload.uploadId()))

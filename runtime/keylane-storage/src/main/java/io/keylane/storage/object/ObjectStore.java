@@ -38,11 +38,14 @@ public interface ObjectStore {
 
     void writeObject(ObjectName name, List<byte[]> chunks) throws IOException;
 
+    /** Returns false unless the object has {@code expectedVersion}. After an exception, the write may have been applied, or may be applied later. */
+    boolean tryReplaceObject(ObjectName name, String expectedVersion, byte[] bytes) throws IOException;
+
     /**
-     * Returns false if the object has another version than {@code expectedVersion}, which is null for a missing object. After an exception,
-     * the write may have been applied, or may be applied later.
+     * Completes {@code upload} with {@code bytes} as its only part. Returns false if it was aborted, or another object has its name. After an
+     * exception, the write may be applied until the upload is aborted. No repetition of a request creates the object a second time.
      */
-    boolean tryReplaceObject(ObjectName name, @Nullable String expectedVersion, byte[] bytes) throws IOException;
+    boolean tryCreateObject(MultipartUpload upload, byte[] bytes) throws IOException;
 
     /** The object need not exist. */
     void deleteObject(ObjectName name) throws IOException;
@@ -67,5 +70,6 @@ public interface ObjectStore {
     /** The upload need not exist. */
     void abortUpload(MultipartUpload upload) throws IOException;
 
-    List<MultipartUpload> listUploads(ObjectName directory) throws IOException;
+    /** Selects by name as {@link #listObjects} does. */
+    List<MultipartUpload> listUploads(ObjectName directory, String namePrefix) throws IOException;
 }

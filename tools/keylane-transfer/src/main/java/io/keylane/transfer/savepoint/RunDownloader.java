@@ -48,11 +48,11 @@ final class RunDownloader implements RunTransfer {
     }
 
     @Override
-    public void deleteOutdatedRuns(RunLister pinnedRuns) throws IOException {
+    public void beginAttempt(PinnedRuns pin) throws IOException {
         if (RunFile.listFiles(directory, file -> true).isEmpty()) {
             return;
         }
-        Set<Long> runIds = pinnedRuns.listRunIds();
+        Set<Long> runIds = pin.listRunIds();
         Predicate<Path> isOutdated = file -> !runIds.contains(RunFile.parseRunId(file));
         unsyncedFiles.keySet().removeIf(isOutdated);
         RunFile.deleteFiles(directory, isOutdated);

@@ -1,11 +1,14 @@
 package io.keylane.transfer.savepoint;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
 import io.keylane.node.admin.AdminJson;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.storage.object.ObjectName;
 import io.keylane.storage.object.ObjectStore;
 import io.keylane.storage.object.ObjectStore.MultipartUpload;
 import io.keylane.storage.object.ObjectStore.VersionedContent;
+import io.keylane.storage.object.ObjectStoreException;
 import io.keylane.transfer.session.Futures;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * The run objects of all savepoints that have one parent prefix. They are outside the savepoints' own prefixes, so deleting one of those
  * by hand never damages another savepoint.
  *
- * <p>An object is garbage if neither a manifest nor the {@link References} of a savepoint cover it. Both have unique names. No lock is needed:
+ * <p>An object is garbage if neither a manifest nor the {@link References} of a savepoint cover it. Both have unique names. Garbage never
+ * becomes part of a savepoint again: a {@link BucketCreation} shares only objects that were covered all the time. No lock is needed:
  *
  * <ul>
  *   <li>A collection announces the objects that it has selected, then reads the references and the manifests again, and deletes only what
@@ -32,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>A command writes its references or its manifest, then reads the announcements, and then lists the objects.
  * </ul>
  *
- * <p>So an object that such a command finds unannounced and present remains as long as the references or the manifest do.
+ * <p>So an object that such a command finds unannounced and present remains as long as the references or the manifest do. The announcement
+ * matters only if both reads miss an object while it passes from one savepoint to another. That takes a write, so a collection continues
+ * without one in a bucket that refuses writes.
  */
 record RunPool(ObjectStore store, ObjectName parent) {
     static final String DIRECTORY_NAME = "keylane-runs";
@@ -43,10 +49,24 @@ record RunPool(ObjectStore store, ObjectName parent) {
     /**
      * @param names of objects in the pool, or of the directories to which running and interrupted commands upload
      * @param wrappedKey that of the command, so that its repetition can keep the runs
+     * @param attempt null unless a creation has written them since format version 5
      */
-    record References(List<String> names, @Nullable String wrappedKey) {
-        static final References NONE = new References(List.of(), null);
+    record References(
+            List<String> names,
+            @Nullable String wrappedKey,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Attempt attempt) {
+        static final References NONE = new References(List.of(), null, null);
     }
+
+    /**
+     * Identifies the copy of one pinned checkpoint by a {@link BucketCreation}.
+     *
+     * @param uploadId that of the manifest's multipart upload
+     * @param isShareable whether the names are proven to be covered as long as that upload is open
+     */
+    record Attempt(String uploadId, CheckpointId checkpoint, boolean isShareable) {}
 
     private interface Request<T> {
         void sendRequest(T element) throws IOException;
@@ -73,6 +93,12 @@ record RunPool(ObjectStore store, ObjectName parent) {
         ObjectName name = directory.resolveChild(namePrefix + UUID.randomUUID());
         store.writeObject(name, List.of(AdminJson.MAPPER.writeValueAsBytes(names)));
         return name;
+    }
+
+    void deleteObjects(Collection<ObjectName> names) throws IOException {
+        for (ObjectName name : names) {
+            store.deleteObject(name);
+        }
     }
 
     List<ObjectName> listReferences(ObjectName savepoint) throws IOException {
@@ -131,12 +157,13 @@ record RunPool(ObjectStore store, ObjectName parent) {
         Set<String> objectNames = listObjects().keySet();
         List<String> candidates = selectGarbage(objectNames);
         if (!candidates.isEmpty()) {
-            ObjectName announcement =
-                    writeNames(getDirectory(), ANNOUNCEMENTS_PREFIX, new References(candidates, null));
+            ObjectName announcement = tryWriteAnnouncement(candidates);
             List<String> garbage = selectGarbage(candidates);
             runForEach(garbage, name -> store.deleteObject(getDirectory().resolveChild(name)));
             garbage.forEach(objectNames::remove);
-            store.deleteObject(announcement);
+            if (announcement != null) {
+                store.deleteObject(announcement);
+            }
         }
         for (Map.Entry<ObjectName, List<String>> announcement : earlierAnnouncements.entrySet()) {
             if (Collections.disjoint(objectNames, announcement.getValue())) {
@@ -145,8 +172,17 @@ record RunPool(ObjectStore store, ObjectName parent) {
         }
     }
 
+    /** Returns null if the bucket refuses the write, as one above its quota does. */
+    private @Nullable ObjectName tryWriteAnnouncement(List<String> objectNames) throws IOException {
+        try {
+            return writeNames(getDirectory(), ANNOUNCEMENTS_PREFIX, new References(objectNames, null, null));
+        } catch (ObjectStoreException refusal) {
+            return null;
+        }
+    }
+
     private List<MultipartUpload> findAbandonedUploads() throws IOException {
-        List<MultipartUpload> uploads = store.listUploads(getDirectory());
+        List<MultipartUpload> uploads = store.listUploads(getDirectory(), "");
         Set<String> referencedNames = uploads.isEmpty() ? Set.of() : readReferencedNames();
         int prefixLength = getDirectory().getChildPrefix().length();
         return uploads.stream()

@@ -8,18 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves runs from the storage nodes into one kind of {@link SavepointStorage}. Many threads call {@link #saveRun} at once. */
 interface RunTransfer {
-    interface RunLister {
-        /** Returns the runs that any replica has at the pinned checkpoint. */
-        Set<Long> listRunIds() throws IOException;
-    }
-
     int getStreamCount(int nodeCount);
 
     /**
-     * Deletes the runs of earlier attempts that no replica has any more. Only the command that began the creation calls this, before it
-     * registers the pinned checkpoint, because those runs may have entries that were erased before it.
+     * Deletes the runs of earlier attempts that {@code pin} lacks. Only the command that began the creation calls this, for each pin and before
+     * it registers that checkpoint, because those runs may have entries that were erased before it.
      */
-    default void deleteOutdatedRuns(RunLister pinnedRuns) throws IOException {}
+    void beginAttempt(PinnedRuns pin) throws IOException;
 
     /** Only the command that began the creation calls this, once the savepoint is registered. It shares only {@code runIds}, since the
      * other runs of the base may have erased entries, which an interrupted savepoint would keep. */

@@ -17,34 +17,35 @@ import org.jspecify.annotations.Nullable;
 final class RunUploader implements RunTransfer {
     private static final int STREAMS_PER_NODE = 6;
 
-    interface SharedObjects {
-        /** Returns the size of each object of the pool that the savepoint may share. */
-        Map<String, Long> referenceObjects(Set<Long> baseRunIds) throws IOException;
-    }
-
     private record PoolObject(String name, long byteCount, boolean isVerified) {}
 
     private final SavepointBucket savepoint;
-    private final RunObjectNames names;
-    private final SharedObjects sharedObjects;
+    private final BucketCreation creation;
     private final Map<String, PoolObject> objectsByContentId = new ConcurrentHashMap<>();
 
     /** Each verification holds the blocks that it prefetches. */
     private final Semaphore verificationPermits;
 
-    RunUploader(SavepointBucket savepoint, RunObjectNames names, SharedObjects sharedObjects) throws IOException {
+    RunUploader(BucketCreation creation) throws IOException {
+        savepoint = creation.savepoint;
         verificationPermits = new Semaphore(savepoint.getReaderCount());
-        this.savepoint = savepoint;
-        this.names = names;
-        this.sharedObjects = sharedObjects;
+        this.creation = creation;
+    }
+
+    @Override
+    public void beginAttempt(PinnedRuns pin) throws IOException {
+        objectsByContentId.clear();
+        addObjects(creation.beginAttempt(pin));
     }
 
     @Override
     public void shareBaseRuns(Set<Long> runIds) throws IOException {
-        sharedObjects
-                .referenceObjects(runIds)
-                .forEach((name, byteCount) -> objectsByContentId.putIfAbsent(
-                        RunObjectNames.parseContentId(name), new PoolObject(name, byteCount, false)));
+        addObjects(creation.shareBaseRuns(runIds));
+    }
+
+    private void addObjects(Map<String, Long> sizesByObject) {
+        sizesByObject.forEach((name, byteCount) -> objectsByContentId.putIfAbsent(
+                RunObjectNames.parseContentId(name), new PoolObject(name, byteCount, false)));
     }
 
     @Override
@@ -54,6 +55,7 @@ final class RunUploader implements RunTransfer {
 
     @Override
     public @Nullable SavedRun saveRun(PinnedReplica replica, RunSummary run) throws IOException {
+        RunObjectNames names = creation.getNames();
         String contentId = names.createContentId(replica.getShard(), run);
         PoolObject object = objectsByContentId.get(contentId);
         SavedRun savedRun = object == null ? null : SavedRun.create(run, object.byteCount, object.name);
@@ -75,7 +77,7 @@ final class RunUploader implements RunTransfer {
     private boolean verifyObject(int shard, SavedRun run) throws IOException {
         verificationPermits.acquireUninterruptibly();
         try {
-            savepoint.verifyRun(shard, run, names.key(), byteCount -> {});
+            savepoint.verifyRun(shard, run, creation.getNames().key(), byteCount -> {});
             return true;
         } catch (StartupException | ObjectStoreException exception) {
             System.err.printf("%s. Copying its run from the cluster.%n", exception.getMessage());

@@ -6,6 +6,7 @@ import io.keylane.node.StartupException;
 import io.keylane.storage.object.ObjectName;
 import io.keylane.storage.object.ObjectPrefetcher;
 import io.keylane.storage.object.ObjectStore;
+import io.keylane.storage.object.ObjectStore.MultipartUpload;
 import io.keylane.storage.object.ObjectStore.VersionedContent;
 import io.keylane.storage.savepoint.RunCodec;
 import io.keylane.storage.savepoint.SavedRunReader;
@@ -105,7 +106,7 @@ final class SavepointBucket extends SavepointStorage {
 
     @Override
     boolean isMissing() throws IOException {
-        return !hasFiles() && !getPool().hasGarbage();
+        return !hasFiles() && listManifestUploads().isEmpty() && !getPool().hasGarbage();
     }
 
     @Override
@@ -223,12 +224,13 @@ final class SavepointBucket extends SavepointStorage {
 
     @Override
     SavepointUpdate.Creation beginCreation(@Nullable SavepointBase base) throws IOException {
-        return new BucketUpdate(this, true).beginCreation(base);
+        var creation = new BucketCreation(this, base);
+        return new SavepointUpdate.Creation(creation, creation.getNames().key(), new RunUploader(creation));
     }
 
     @Override
     SavepointUpdate beginUpdate(Duration lockTimeout) throws IOException {
-        return new BucketUpdate(this, false);
+        return new BucketRewrite(this);
     }
 
     @Override
@@ -259,6 +261,7 @@ final class SavepointBucket extends SavepointStorage {
                         "Nothing was deleted: %s has %s, which belongs to no savepoint".formatted(prefix, name));
             }
         }
+        abortUploads(listManifestUploads());
         // A delayed request must not delete the manifest of a later savepoint.
         VersionedContent manifest =
                 names.contains(SavepointManifest.FILE_NAME) ? getStore().readObject(getManifestName()) : null;
@@ -278,6 +281,19 @@ final class SavepointBucket extends SavepointStorage {
     private void requireNoManifest() throws IOException {
         if (readManifestBytes() != null) {
             throw createConcurrentWriteFailure();
+        }
+    }
+
+    /** Returns one for each attempt of a {@link BucketCreation} that can still complete the savepoint. */
+    List<MultipartUpload> listManifestUploads() throws IOException {
+        return getStore().listUploads(prefix, SavepointManifest.FILE_NAME).stream()
+                .filter(upload -> upload.name().equals(getManifestName()))
+                .toList();
+    }
+
+    void abortUploads(List<MultipartUpload> uploads) throws IOException {
+        for (MultipartUpload upload : uploads) {
+            getStore().abortUpload(upload);
         }
     }
 

@@ -114,7 +114,7 @@ public final class SavepointWriter {
                 base == null ? SavepointRuns.NONE : base.runs(),
                 creation.transfer(),
                 copiedBytes);
-        creation.transfer().deleteOutdatedRuns(copier::listPinnedRunIds);
+        creation.transfer().beginAttempt(copier);
         // Before the first run, because an interrupted savepoint holds state too.
         new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
         requireNoNewErasure(pin.checkpoint());

@@ -3,7 +3,11 @@ package io.keylane.transfer.savepoint;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.RepairMessage.JobProgress;
+import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
+import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.storage.object.ObjectStoreException;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
@@ -27,7 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Saves the shards of a pinned checkpoint from all storage nodes at once, each from a replica that another one confirms. */
-final class ShardCopier implements SharedDownload.Downloader {
+final class ShardCopier implements SharedDownload.Downloader, PinnedRuns {
     private static final int STREAMS_PER_CONNECTION = 3;
 
     /** Each connection has one thread for the network and TLS. */
@@ -74,12 +78,31 @@ final class ShardCopier implements SharedDownload.Downloader {
                 ? Set.of()
                 : baseRuns.listRuns().stream()
                         .map(SavedRun::parseId)
-                        .filter(listPinnedRunIds()::contains)
+                        .filter(listRunIds()::contains)
                         .collect(Collectors.toSet());
     }
 
-    /** Returns the runs that any replica has at the pinned checkpoint. It fails unless a replica of each shard answers. */
-    Set<Long> listPinnedRunIds() throws IOException {
+    @Override
+    public CheckpointId getCheckpoint() {
+        return plan.checkpoint();
+    }
+
+    @Override
+    public boolean isPinned(CheckpointId checkpoint) {
+        try (var connection = new BackupConnection(access, plan.placement(), unreachableNodes)) {
+            return IntStream.range(0, Placement.REPLICA_COUNT).anyMatch(index -> connection
+                    .sendRequest(
+                            getReplicaName(0, index),
+                            new PinnedRunRequest(
+                                    plan.jobId(), connection.createRequestId(), JobProgress.NONE, checkpoint, 0, null),
+                            PinnedRunResponse.class)
+                    .filter(response -> response.format() != null)
+                    .isPresent());
+        }
+    }
+
+    @Override
+    public Set<Long> listRunIds() throws IOException {
         Set<Long> runIds = ConcurrentHashMap.newKeySet();
         runForEachShard((connection, shard) -> {
             List<PinnedReplica.RunListing> listings = openReplicas(connection, shard, byteCount -> {}).stream()

@@ -1,7 +1,6 @@
 package io.keylane.transfer.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +11,6 @@ import io.keylane.transfer.savepoint.TestSavepoints.TestRun;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -22,8 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Delays single requests of commands on one object store. {@link SharedStorePropertyTest} combines such delays at random. */
 class BucketRaceTest {
     private static final TestRun RUN = TestSavepoints.createRun("erased", "kept");
+    private static final TestRun KEPT_RUN = TestSavepoints.createRun("kept");
 
-    private final MemoryObjectStore store = new MemoryObjectStore(new LinkedHashMap<>());
+    private final MemoryObjectStore store = new MemoryObjectStore();
     private final SavepointStorage savepoint = store.openStorage("job/monday");
     private final List<Runnable> delayedWrites = new ArrayList<>();
 
@@ -74,64 +73,81 @@ class BucketRaceTest {
         assertThat(TestSavepoints.restoreKeys(savepoint)).isEqualTo(Set.copyOf(RUN.keys()));
     }
 
-    /** The creation has read the interrupted one's references before the deletion, and writes its own during the collection. */
+    /** The creation has found the interrupted one's run before the deletion, and references it after the collection's last read. */
     @ParameterizedTest
-    @ValueSource(strings = {"keylane-deletion-", ".run"})
-    void sharesNoRunThatConcurrentDeletionRemoves(String pausedRequest) throws IOException {
-        assertThatThrownBy(() -> TestSavepoints.createSavepoint(
-                        interceptFirstWrite(SavepointManifest.FILE_NAME, this::delayAndFailWrite), null, RUN))
-                .isInstanceOf(ObjectStoreException.class);
-        List<SavepointUpdate.Creation> creations = new ArrayList<>();
-        SavepointStorage deleted = wrapStore(
-                        wrapStore(store, "keylane-references-", write -> {
-                            creations.add(savepoint.beginCreation(null));
-                            write.run();
-                        }),
-                        pausedRequest,
-                        write -> {
-                            SavepointUpdate.Creation creation = creations.get(0);
-                            creation.update()
-                                    .commitManifest(TestSavepoints.saveRuns(
-                                            savepoint, creation, TestSavepoints.INSTANCE_ID, 2, List.of(RUN)));
-                            write.run();
-                        })
-                .openStorage("job/monday");
+    @ValueSource(booleans = {false, true})
+    void sharesNoRunThatConcurrentDeletionRemoves(boolean acceptsAnnouncement) throws IOException {
+        interruptSavepoint(savepoint, 1, RUN);
+        SavepointStorage deleted = delayRunDeletion(acceptsAnnouncement, "job/monday");
+        SavepointStorage repeated = interceptFirstWrite("?uploads", write -> {
+            assertThatThrownBy(deleted::deleteSavepoint).hasMessage("No response");
+            write.run();
+        });
 
-        assertThatThrownBy(deleted::deleteSavepoint).hasMessageContaining("was not deleted");
+        TestSavepoints.createSavepoint(repeated, null, RUN);
+        delayedWrites.forEach(Runnable::run);
+
+        assertThat(TestSavepoints.restoreKeys(savepoint)).isEqualTo(Set.copyOf(RUN.keys()));
+    }
+
+    /** The first increment is killed before it finds that the base is gone, and leaves references to its run. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sharesNoRunOfDeletedBaseWithoutAnnouncement(boolean isKilled) throws IOException {
+        SavepointStorage base = store.openStorage("job/sunday");
+        TestSavepoints.createSavepoint(base, null, RUN);
+        SavepointBase baseRuns = SavepointBase.readBase(base);
+        assertThatThrownBy(delayRunDeletion(false, "job/sunday")::deleteSavepoint)
+                .hasMessage("No response");
+
+        if (isKilled) {
+            MemoryObjectStore killer = wrapStore(store, "keylane-references-", write -> {
+                write.run();
+                throw new ObjectStoreException("Killed");
+            });
+            SavepointStorage killed =
+                    wrapStore(killer, "keylane-references-", Runnable::run).openStorage("job/monday");
+            assertThatThrownBy(() -> commitIncrement(killed, baseRuns)).hasMessage("Killed");
+        }
+        commitIncrement(savepoint, baseRuns);
+        delayedWrites.forEach(Runnable::run);
 
         assertThat(TestSavepoints.restoreKeys(savepoint)).isEqualTo(Set.copyOf(RUN.keys()));
     }
 
     @Test
-    void confirmsNoCreationWhoseRunsWereDeletedBeforeItsManifestArrived() {
+    void confirmsNoCreationThatWasDeletedBeforeItsManifestArrived() {
         SavepointStorage overtaken = interceptFirstWrite(SavepointManifest.FILE_NAME, write -> {
             savepoint.deleteSavepoint();
             write.run();
         });
 
         assertThatThrownBy(() -> TestSavepoints.createSavepoint(overtaken, null, RUN))
-                .hasMessageEndingWith("is missing");
+                .isInstanceOf(SavepointUpdate.ConflictException.class);
+        assertThat(store.objects).isEmpty();
     }
 
-    @KnownIssue("backups-remaining: no conditional request depends on another object, so none can fence this manifest.")
-    @Test
-    void failsToRejectManifestThatArrivesAfterDeletion() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsManifestThatArrivesAfterDeletion(boolean isRepetition) throws IOException {
         SavepointStorage unanswered = interceptFirstWrite(SavepointManifest.FILE_NAME, this::delayAndFailWrite);
         assertThatThrownBy(() -> TestSavepoints.createSavepoint(unanswered, null, RUN))
                 .isInstanceOf(ObjectStoreException.class);
+        if (isRepetition) {
+            delayedWrites.forEach(Runnable::run);
+        }
 
         savepoint.deleteSavepoint();
         delayedWrites.forEach(Runnable::run);
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(store.objects).isEmpty());
+        assertThat(store.objects).isEmpty();
     }
 
-    @KnownIssue("backups-remaining: without conditional deletions, nothing ties a request to one manifest.")
+    @KnownIssue("An assumption: without conditional deletions, nothing ties a request to one manifest.")
     @Test
     void failsToKeepLaterSavepointWhenUnconditionalDeletionIsRepeated() throws IOException {
         TestSavepoints.createSavepoint(savepoint, null, RUN);
-        new MemoryObjectStore(store.objects) {
+        new MemoryObjectStore(store) {
             @Override
             public void deleteVersion(ObjectName name, String expectedVersion) throws IOException {
                 delayedWrites.add(() -> objects.remove(name));
@@ -142,12 +158,12 @@ class BucketRaceTest {
         TestSavepoints.createSavepoint(savepoint, null, RUN);
         delayedWrites.forEach(Runnable::run);
 
-        assertRestoreFails("is not a complete savepoint");
+        assertThatExceptionOfType(AssertionError.class)
+                .isThrownBy(() -> assertThat(savepoint.readManifestBytes()).isNotNull());
     }
 
-    @KnownIssue("backups-remaining: repeated writes look like an interrupted command, whose runs a creation shares.")
     @Test
-    void failsToKeepLaterSavepointWhenWritesAndDeletionOfRunAreRepeated() throws IOException {
+    void keepsLaterSavepointWhenWritesAndDeletionOfRunAreRepeated() throws IOException {
         WriteHandler repeater = write -> {
             delayedWrites.add(write);
             write.run();
@@ -164,42 +180,133 @@ class BucketRaceTest {
         TestSavepoints.createSavepoint(savepoint, null, RUN);
         delayedWrites.get(2).run();
 
-        assertRestoreFails(".run");
+        assertThat(TestSavepoints.restoreKeys(savepoint)).isEqualTo(Set.copyOf(RUN.keys()));
     }
 
-    @KnownIssue("backups-remaining: a deletion of runs is safe only after its announcement is written.")
     @Test
-    void failsToDeleteRunsFromBucketThatRefusesWrites() throws IOException {
-        TestSavepoints.createSavepoint(savepoint, null, RUN);
-        SavepointStorage full = interceptFirstWrite("keylane-deletion-", write -> {
-            throw new ObjectStoreException("QuotaExceeded");
-        });
+    void deletesOnlyUnsharedRunsFromBucketThatRefusesWrites() throws IOException {
+        TestSavepoints.createSavepoint(savepoint, null, RUN, KEPT_RUN);
+        SavepointStorage increment = store.openStorage("job/tuesday");
+        TestSavepoints.createSavepoint(increment, savepoint, KEPT_RUN);
 
-        assertThatThrownBy(full::deleteSavepoint).hasMessage("QuotaExceeded");
+        createClientWithQuota(0).openStorage("job/monday").deleteSavepoint();
 
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(store.objects).isEmpty());
+        assertThat(listRunNames()).hasSize(1);
+        assertThat(TestSavepoints.restoreKeys(increment)).containsExactly("kept");
+        createClientWithQuota(0).openStorage("job/tuesday").deleteSavepoint();
+        assertThat(store.objects).isEmpty();
     }
 
-    @KnownIssue("operator-6, erasure-4: the references of an earlier attempt may be those of a running command.")
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesOnlyOutdatedRunOfEarlierAttemptBeforeManifest(boolean isSameCommand) throws IOException {
+        SavepointUpdate.Creation creation = savepoint.beginCreation(null);
+        long epoch = isSameCommand ? 2 : 1;
+        SavepointManifest earlier =
+                TestSavepoints.saveRuns(savepoint, creation, TestSavepoints.INSTANCE_ID, epoch, List.of(RUN, KEPT_RUN));
+
+        TestSavepoints.saveRuns(
+                savepoint,
+                isSameCommand ? creation : savepoint.beginCreation(null),
+                TestSavepoints.INSTANCE_ID,
+                3,
+                List.of(KEPT_RUN));
+
+        assertThat(listRunNames())
+                .containsExactly(earlier.runs().listObjectNames().get(1));
+    }
+
     @Test
-    void failsToDeleteOutdatedRunOfEarlierAttemptBeforeManifest() throws IOException {
-        for (TestRun run : List.of(RUN, TestSavepoints.createRun("kept"))) {
-            TestSavepoints.saveRuns(
-                    savepoint, savepoint.beginCreation(null), TestSavepoints.INSTANCE_ID, 1, List.of(run));
-        }
+    void keepsAttemptWhoseCheckpointIsStillPinned() throws IOException {
+        SavepointUpdate.Creation running = savepoint.beginCreation(null);
+        SavepointManifest manifest =
+                TestSavepoints.saveRuns(savepoint, running, TestSavepoints.INSTANCE_ID, 2, List.of(RUN));
+        interruptSavepoint(savepoint, 3, KEPT_RUN);
 
-        Set<String> objectNames =
-                ((SavepointBucket) savepoint).getPool().listObjects().keySet();
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThat(objectNames).hasSize(1));
+        running.update().commitManifest(manifest);
+
+        assertThat(TestSavepoints.restoreKeys(savepoint)).isEqualTo(Set.copyOf(RUN.keys()));
+        assertThat(listRunNames()).hasSize(1);
     }
 
-    private void assertRestoreFails(String messagePart) {
-        assertThatExceptionOfType(AssertionError.class)
-                .isThrownBy(() -> assertThatCode(() -> TestSavepoints.restoreKeys(savepoint))
-                        .doesNotThrowAnyException())
-                .withMessageContaining(messagePart);
+    @Test
+    void completesSavepointAfterOutdatedRunHasExhaustedQuota() throws IOException {
+        interruptSavepoint(savepoint, 1, RUN, TestSavepoints.createRun("outdated"));
+
+        TestSavepoints.createSavepoint(createClientWithQuota(2).openStorage("job/monday"), null, KEPT_RUN);
+
+        assertThat(TestSavepoints.restoreKeys(savepoint)).containsExactly("kept");
+    }
+
+    @Test
+    void keepsCurrentRunsOfEarlierAttemptWhileBucketRefusesWrites() throws IOException {
+        interruptSavepoint(savepoint, 1, RUN);
+        Set<String> runNames = listRunNames();
+
+        assertThatThrownBy(() ->
+                        TestSavepoints.createSavepoint(createClientWithQuota(0).openStorage("job/monday"), null, RUN))
+                .hasMessage("QuotaExceeded");
+
+        assertThat(TestSavepoints.createSavepoint(savepoint, null, RUN).runs().listObjectNames())
+                .hasSameElementsAs(runNames);
+    }
+
+    @Test
+    void completesInterruptedSavepointInBucketThatRefusesDeletions() throws IOException {
+        interruptSavepoint(savepoint, 1, RUN);
+        var client = new MemoryObjectStore(store) {
+            @Override
+            public void deleteObject(ObjectName name) throws IOException {
+                throw new ObjectStoreException("AccessDenied");
+            }
+
+            @Override
+            public void abortUpload(MultipartUpload upload) throws IOException {
+                deleteObject(upload.name());
+            }
+        };
+
+        TestSavepoints.createSavepoint(client.openStorage("job/monday"), null, KEPT_RUN);
+
+        assertThat(TestSavepoints.restoreKeys(savepoint)).containsExactly("kept");
+    }
+
+    private Set<String> listRunNames() throws IOException {
+        return ((SavepointBucket) savepoint).getPool().listObjects().keySet();
+    }
+
+    private static void interruptSavepoint(SavepointStorage storage, long epoch, TestRun... runs) throws IOException {
+        TestSavepoints.saveRuns(storage, storage.beginCreation(null), TestSavepoints.INSTANCE_ID, epoch, List.of(runs));
+    }
+
+    private static void commitIncrement(SavepointStorage storage, SavepointBase base) throws IOException {
+        SavepointUpdate.Creation creation = storage.beginCreation(base);
+        creation.update()
+                .commitManifest(
+                        TestSavepoints.saveRuns(storage, creation, TestSavepoints.INSTANCE_ID, 1, List.of(RUN)));
+    }
+
+    /** Returns a client whose writes are refused while the bucket has at least {@code maxRunCount} runs. */
+    private MemoryObjectStore createClientWithQuota(int maxRunCount) {
+        return new MemoryObjectStore(store) {
+            @Override
+            public void writeObject(ObjectName name, List<byte[]> chunks) throws IOException {
+                if (listRunNames().size() >= maxRunCount) {
+                    throw new ObjectStoreException("QuotaExceeded");
+                }
+                super.writeObject(name, chunks);
+            }
+        };
+    }
+
+    private SavepointStorage delayRunDeletion(boolean acceptsAnnouncement, String key) {
+        MemoryObjectStore client = wrapStore(store, ".run", this::delayAndFailWrite);
+        return (acceptsAnnouncement
+                        ? client
+                        : wrapStore(client, "keylane-deletion-", write -> {
+                            throw new ObjectStoreException("QuotaExceeded");
+                        }))
+                .openStorage(key);
     }
 
     private void delayAndFailWrite(Runnable write) throws IOException {
@@ -218,7 +325,7 @@ class BucketRaceTest {
 
     /** Returns a client whose first write or deletion of a name with {@code namePart} goes to {@code handler}. */
     private static MemoryObjectStore wrapStore(MemoryObjectStore delegate, String namePart, WriteHandler handler) {
-        return new MemoryObjectStore(delegate.objects) {
+        return new MemoryObjectStore(delegate) {
             private boolean hasIntercepted;
 
             @Override

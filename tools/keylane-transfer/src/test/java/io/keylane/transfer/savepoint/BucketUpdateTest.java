@@ -57,7 +57,7 @@ class BucketUpdateTest {
     @Test
     void keepsUploadsOfRunningCommandWhenAnotherSavepointIsDeleted() throws IOException {
         createSavepoint(first);
-        SavepointUpdate update = second.beginCreation(null).update();
+        SavepointUpdate update = beginAttempt(second, null).update();
         SavepointManifest manifest = writeRuns(update);
 
         first.deleteSavepoint();
@@ -69,7 +69,7 @@ class BucketUpdateTest {
     @Test
     void keepsSharedRunWhenBaseIsDeletedDuringIncrement() throws IOException {
         SavepointManifest manifest = createSavepoint(first);
-        SavepointUpdate.Creation creation = second.beginCreation(SavepointBase.readBase(first));
+        SavepointUpdate.Creation creation = beginAttempt(second, SavepointBase.readBase(first));
         creation.transfer().shareBaseRuns(SavepointBase.readBase(first).runs().listRunIds(0));
 
         first.deleteSavepoint();
@@ -94,11 +94,43 @@ class BucketUpdateTest {
 
     @Test
     void refusesCommitOfSavepointThatWasDeletedMeanwhile() throws IOException {
-        SavepointUpdate update = first.beginCreation(null).update();
+        SavepointUpdate update = beginAttempt(first, null).update();
         first.deleteSavepoint();
         SavepointManifest manifest = writeRuns(update);
 
         assertThatThrownBy(() -> update.commitManifest(manifest)).isInstanceOf(SavepointUpdate.ConflictException.class);
+        assertThat(server.listFiles("")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void commitsOneOfTwoConcurrentCreations(int winnerIndex) throws IOException {
+        List<SavepointUpdate> updates = List.of(
+                beginAttempt(first, null).update(), beginAttempt(first, null).update());
+        List<SavepointManifest> manifests = List.of(writeRuns(updates.get(0)), writeRuns(updates.get(1)));
+
+        updates.get(winnerIndex).commitManifest(manifests.get(winnerIndex));
+
+        assertThatThrownBy(() -> updates.get(1 - winnerIndex).commitManifest(manifests.get(1 - winnerIndex)))
+                .isInstanceOf(SavepointUpdate.ConflictException.class);
+        verifyOnlySavepoint(first);
+        assertThat(first.listManifestUploads()).isEmpty();
+    }
+
+    @Test
+    void createsObjectOnlyOnceForEachUpload() throws IOException {
+        ObjectStore store = first.getStore();
+        ObjectName name = first.getManifestName();
+        MultipartUpload upload = store.startUpload(name);
+        MultipartUpload otherUpload = store.startUpload(name);
+
+        assertThat(store.tryCreateObject(upload, new byte[] {1})).isTrue();
+        assertThat(store.tryCreateObject(upload, new byte[] {1})).isTrue();
+        assertThat(store.tryCreateObject(otherUpload, new byte[] {2})).isFalse();
+        first.deleteSavepoint();
+
+        assertThat(store.tryCreateObject(upload, new byte[] {1})).isFalse();
+        assertThat(store.tryCreateObject(otherUpload, new byte[] {2})).isFalse();
         assertThat(server.listFiles("")).isEmpty();
     }
 
@@ -134,7 +166,7 @@ class BucketUpdateTest {
     @Test
     void referencesNoRunOfBaseBeforeIncrementIsRegistered() throws IOException {
         createSavepoint(first);
-        second.beginCreation(SavepointBase.readBase(first)).close();
+        beginAttempt(second, SavepointBase.readBase(first)).close();
 
         first.deleteSavepoint();
 
@@ -144,7 +176,7 @@ class BucketUpdateTest {
     @Test
     void keepsRunsOfBaseForInterruptedIncrementOnlyIfItNeedsThem() throws IOException {
         createSavepoint(first);
-        SavepointUpdate.Creation creation = second.beginCreation(SavepointBase.readBase(first));
+        SavepointUpdate.Creation creation = beginAttempt(second, SavepointBase.readBase(first));
         creation.transfer().shareBaseRuns(Set.of());
         assertThat(first.listIncompleteSharers()).isEmpty();
 
@@ -203,6 +235,13 @@ class BucketUpdateTest {
         }
     }
 
+    private static SavepointUpdate.Creation beginAttempt(SavepointBucket storage, SavepointBase base)
+            throws IOException {
+        SavepointUpdate.Creation creation = storage.beginCreation(base);
+        creation.transfer().beginAttempt(new TestSavepoints.TestPin(2, Set.of()));
+        return creation;
+    }
+
     private void verifyOnlySavepoint(SavepointBucket storage) throws IOException {
         try (Savepoint savepoint = Savepoint.open(storage)) {
             savepoint.verifyBlocks();
@@ -211,7 +250,7 @@ class BucketUpdateTest {
     }
 
     private SavepointManifest createSavepoint(SavepointBucket storage) throws IOException {
-        SavepointUpdate update = storage.beginCreation(null).update();
+        SavepointUpdate update = beginAttempt(storage, null).update();
         SavepointManifest manifest = writeRuns(update);
         update.commitManifest(manifest);
         return manifest;

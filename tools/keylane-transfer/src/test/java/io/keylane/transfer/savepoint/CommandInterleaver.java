@@ -6,7 +6,6 @@ import io.keylane.storage.object.ObjectStoreException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
@@ -29,7 +28,7 @@ final class CommandInterleaver {
 
     private record DelayedWrite(long dueStep, Runnable write) {}
 
-    private final Map<ObjectName, byte[]> objects;
+    private final MemoryObjectStore server;
     private final Random random;
     private final Semaphore callerTurn = new Semaphore(0);
     private final List<CommandProcess> processes = new ArrayList<>();
@@ -38,8 +37,8 @@ final class CommandInterleaver {
     private boolean hasWritten;
     private @Nullable Throwable unexpectedFailure;
 
-    CommandInterleaver(Map<ObjectName, byte[]> objects, Random random) {
-        this.objects = objects;
+    CommandInterleaver(MemoryObjectStore server, Random random) {
+        this.server = server;
         this.random = random;
     }
 
@@ -109,7 +108,7 @@ final class CommandInterleaver {
         boolean isKilled;
 
         CommandProcess() {
-            super(CommandInterleaver.this.objects);
+            super(server);
         }
 
         /** The races are between a check and the write that depends on it, so pauses before writes are more frequent. */

@@ -6,20 +6,31 @@ import io.keylane.storage.object.ObjectStore;
 import io.keylane.storage.object.ObjectStoreAccess;
 import io.keylane.storage.object.ObjectStoreException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link ObjectStore} with consistent listings, whose versions depend only on the content, as ETags do. It lists in the order of creation. */
 class MemoryObjectStore implements ObjectStore {
     final Map<ObjectName, byte[]> objects;
 
-    MemoryObjectStore(Map<ObjectName, byte[]> objects) {
-        this.objects = objects;
+    /** The open multipart uploads, which have no parts. */
+    final List<MultipartUpload> uploads;
+
+    MemoryObjectStore() {
+        objects = new LinkedHashMap<>();
+        uploads = new ArrayList<>();
+    }
+
+    /** Creates another client of {@code server}. */
+    MemoryObjectStore(MemoryObjectStore server) {
+        objects = server.objects;
+        uploads = server.uploads;
     }
 
     SavepointStorage openStorage(String key) {
@@ -76,11 +87,20 @@ class MemoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public boolean tryReplaceObject(ObjectName name, @Nullable String expectedVersion, byte[] bytes)
-            throws IOException {
+    public boolean tryReplaceObject(ObjectName name, String expectedVersion, byte[] bytes) throws IOException {
+        return tryWriteObject(name, bytes, () -> expectedVersion.equals(findVersion(name)));
+    }
+
+    @Override
+    public boolean tryCreateObject(MultipartUpload upload, byte[] bytes) throws IOException {
+        return tryWriteObject(
+                upload.name(), bytes, () -> !objects.containsKey(upload.name()) && uploads.remove(upload));
+    }
+
+    private boolean tryWriteObject(ObjectName name, byte[] bytes, BooleanSupplier condition) throws IOException {
         boolean[] isLastAttemptApplied = new boolean[1];
         sendWrite(name, () -> {
-            isLastAttemptApplied[0] = Objects.equals(findVersion(name), expectedVersion);
+            isLastAttemptApplied[0] = condition.getAsBoolean();
             if (isLastAttemptApplied[0]) {
                 objects.put(name, bytes);
             }
@@ -128,13 +148,26 @@ class MemoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public List<MultipartUpload> listUploads(ObjectName directory) {
-        return List.of();
+    public List<MultipartUpload> listUploads(ObjectName directory, String namePrefix) throws IOException {
+        beginRead(directory);
+        return uploads.stream()
+                .filter(upload -> upload.name().key().startsWith(directory.getChildPrefix() + namePrefix))
+                .toList();
     }
 
+    /** Each repetition of the request starts another upload. */
     @Override
-    public MultipartUpload startUpload(ObjectName name) {
-        throw new UnsupportedOperationException();
+    public MultipartUpload startUpload(ObjectName name) throws IOException {
+        MultipartUpload[] lastUpload = new MultipartUpload[1];
+        sendWrite(getUploadsName(name), () -> {
+            lastUpload[0] = new MultipartUpload(name, UUID.randomUUID().toString());
+            uploads.add(lastUpload[0]);
+        });
+        return lastUpload[0];
+    }
+
+    private static ObjectName getUploadsName(ObjectName name) {
+        return name.getParent().resolveChild("?uploads");
     }
 
     @Override
@@ -148,7 +181,7 @@ class MemoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public void abortUpload(MultipartUpload upload) {
-        throw new UnsupportedOperationException();
+    public void abortUpload(MultipartUpload upload) throws IOException {
+        sendWrite(getUploadsName(upload.name()), () -> uploads.remove(upload));
     }
 }

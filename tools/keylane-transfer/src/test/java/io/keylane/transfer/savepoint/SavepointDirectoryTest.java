@@ -71,7 +71,7 @@ class SavepointDirectoryTest {
         }
 
         try (SavepointUpdate.Creation repeated = storage.beginCreation(null)) {
-            repeated.transfer().deleteOutdatedRuns(() -> Set.of(runId, runId + 1));
+            repeated.transfer().beginAttempt(new TestSavepoints.TestPin(1, Set.of(runId, runId + 1)));
         }
 
         assertThat(RunFile.listFiles(path, file -> true))

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,7 +109,7 @@ class SavepointSeriesTest {
 
     @Test
     void replacesDamagedObjectOfBase() throws IOException {
-        var store = new MemoryObjectStore(new LinkedHashMap<>());
+        var store = new MemoryObjectStore();
         series = new SavepointSeries(store.openStorage("job"), TestSavepoints.INSTANCE_ID);
         addSavepoint(NOW, SHARED_RUN);
         store.objects.replaceAll((name, bytes) -> name.key().endsWith(".run") ? flipBit(bytes) : bytes);

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -54,7 +53,7 @@ class SharedStorePropertyTest {
     /** A deletion covers the savepoints that are at {@code name} while it runs, if it was started for a complete one. */
     private record Deletion(MemoryObjectStore client, String name, boolean isByOperator) {}
 
-    private final MemoryObjectStore store = new MemoryObjectStore(new LinkedHashMap<>());
+    private final MemoryObjectStore store = new MemoryObjectStore();
     private final List<ExpectedSavepoint> savepointsByEpoch = new ArrayList<>();
     private final List<Deletion> runningDeletions = new ArrayList<>();
     private final Map<String, Set<String>> requestedKeysByName = new HashMap<>();
@@ -74,7 +73,7 @@ class SharedStorePropertyTest {
     void restoresEachConfirmedSavepoint(long seed) throws IOException {
         random = new Random(seed);
         commandKinds = WORKLOADS.get((int) (seed % WORKLOADS.size()));
-        var interleaver = new CommandInterleaver(store.objects, random);
+        var interleaver = new CommandInterleaver(store, random);
         for (int startedCount = 0; startedCount < COMMAND_COUNT || !interleaver.isIdle(); ) {
             if (startedCount < COMMAND_COUNT
                     && interleaver.getCommandCount() < MAX_CONCURRENT_COUNT
@@ -160,7 +159,7 @@ class SharedStorePropertyTest {
     private void deleteSavepoint(MemoryObjectStore client, String name, boolean isByOperator) throws IOException {
         var deletion = new Deletion(client, name, isByOperator);
         // The command's first request is the listing that it acts on.
-        var observedClient = new MemoryObjectStore(store.objects) {
+        var observedClient = new MemoryObjectStore(store) {
             private boolean hasStarted;
 
             @Override
@@ -218,6 +217,11 @@ class SharedStorePropertyTest {
         markDeletedSavepoints();
         Map<String, SavepointManifest> earlierManifests = intactManifestsByName;
         intactManifestsByName = readIntactManifests();
+        for (String name : listNames()) {
+            assertThat(findManifest(name) == null || intactManifestsByName.containsKey(name))
+                    .as("The manifest of %s has its runs", name)
+                    .isTrue();
+        }
         earlierManifests.forEach((name, manifest) -> {
             if (getExpected(manifest).isDeletedByOperator
                     && !isIntact(getExpected(manifest))

@@ -84,6 +84,24 @@ public final class TestSavepoints {
     /** A run that fits into one page. */
     record TestRun(List<String> keys, RunSummary summary, RunPage page) {}
 
+    /** The checkpoints of odd epochs are never pinned by another command, as if the storage nodes had restarted, and the others always are. */
+    record TestPin(long epoch, Set<Long> runIds) implements PinnedRuns {
+        @Override
+        public CheckpointId getCheckpoint() {
+            return new CheckpointId(1, epoch);
+        }
+
+        @Override
+        public Set<Long> listRunIds() {
+            return runIds;
+        }
+
+        @Override
+        public boolean isPinned(CheckpointId checkpoint) {
+            return checkpoint.epoch() % 2 == 0;
+        }
+    }
+
     /** The storage node that has {@code run}. */
     record TestReplica(TestRun run, ObjectStoreAccess objectStore) implements PinnedReplica {
         @Override
@@ -180,7 +198,7 @@ public final class TestSavepoints {
             List<TestRun> runs)
             throws IOException {
         Set<Long> runIds = runs.stream().map(run -> run.summary.runId()).collect(Collectors.toSet());
-        creation.transfer().deleteOutdatedRuns(() -> runIds);
+        creation.transfer().beginAttempt(new TestPin(epoch, runIds));
         creation.transfer().shareBaseRuns(runIds);
         creation.transfer().beginShards();
         List<SavedRun> savedRuns = new ArrayList<>();
