@@ -18,8 +18,11 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -107,16 +110,70 @@ class ObjectStorageIT extends AccountClusterFixture {
     }
 
     @Test
-    void savesAndRestoresWhileOneNodeIsDeniedAccess() {
+    void savesAndRestoresWhileOneNodeIsDeniedAccess() throws IOException {
         cluster.killNode("storage-0");
-        environment.put("AWS_SECRET_ACCESS_KEY", "wrong-secret");
+        Path credentials = Files.writeString(
+                directory.resolveSibling("credentials"),
+                "[default]\naws_access_key_id=wrong\naws_secret_access_key=wrong\n");
+        Path configuration = directory.resolve("config/storage-0.properties");
+        Files.writeString(configuration, replaceSetting(configuration, "s3.credentials-file", credentials));
         runCommand("cluster start-node", "storage-0").requireSuccess();
-        environment.putAll(server.getEnvironment());
+        Keylane.waitUntil(
+                "storage-0 serves its shards",
+                () -> cluster.createClient(null).getStatus().underReplicatedShardCount() == 0);
 
-        runCommand("backup", FIRST).requireSuccess();
-        runCommand("savepoint restore", "--replace", FIRST).requireSuccess();
+        assertThat(runCommand("backup", FIRST).requireSuccess().errors()).contains("storage-0: ", "status=403");
+        assertThat(runCommand("backup", "--base", FIRST, SECOND)
+                        .requireSuccess()
+                        .errors())
+                .doesNotContain("Copying its run");
+        runCommand("savepoint restore", "--replace", SECOND).requireSuccess();
 
         assertThat(exportEntries().size()).isEqualTo(RECORD_COUNT);
+    }
+
+    /** The command has a server of its own for the same bucket. */
+    @Test
+    void findsDamagedRunOfSeriesWithoutReadingRunsInCommand() throws Exception {
+        var commandServer = new LocalS3Server(directory.resolveSibling("server"), 0);
+        try {
+            Set<String> readKeys = ConcurrentHashMap.newKeySet();
+            commandServer.setHook((key, isWrite) -> readKeys.add(key));
+            Path configuration = Files.writeString(
+                    directory.resolve("config/command.properties"),
+                    replaceSetting(
+                            directory.resolve("config/worker-0.properties"),
+                            "s3.endpoint",
+                            commandServer.getEndpoint()));
+            List<?> schedule =
+                    List.of("savepoint", "schedule", "--config", configuration, keyOption, "--keep", 2, PARENT);
+            Keylane.runCommand(schedule).requireSuccess();
+            Keylane.runCommand(schedule).requireSuccess();
+            Path damagedRun = flipBit(Collections.max(
+                    listRuns(), Comparator.comparingLong(file -> file.toFile().length())));
+
+            Keylane.Result round = Keylane.runCommand(schedule).requireSuccess();
+
+            assertThat(round.errors())
+                    .containsPattern(damagedRun.getFileName() + " is damaged.*Copying its run")
+                    .containsPattern("does not count for --keep.*" + damagedRun.getFileName() + " is damaged");
+            assertThat(round.output()).doesNotContain("Deleted");
+            assertThat(Keylane.runCommand(schedule).requireSuccess().output()).contains("Deleted");
+            assertThat(damagedRun).doesNotExist();
+            assertThat(readKeys).isNotEmpty().noneMatch(key -> key.endsWith(".run"));
+        } finally {
+            commandServer.stopServer();
+        }
+    }
+
+    private static String replaceSetting(Path configuration, String name, Object value) throws IOException {
+        return Files.readString(configuration).replaceFirst("(?m)^" + name + "=.*", name + "=" + value);
+    }
+
+    private static Path flipBit(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        return Files.write(file, bytes);
     }
 
     /** Leaves {@link #FIRST} complete, and storage-0 dead. */
@@ -150,10 +207,8 @@ class ObjectStorageIT extends AccountClusterFixture {
     }
 
     private void refuseDamagedRun() throws IOException {
-        Path run = listRuns().get(0);
+        Path run = flipBit(listRuns().get(0));
         byte[] bytes = Files.readAllBytes(run);
-        bytes[bytes.length / 2] ^= 1;
-        Files.write(run, bytes);
         requireError(runCommand("savepoint verify", keyOption, SECOND), run.getFileName() + " is damaged");
         requireError(
                 runCommand("savepoint restore", "--replace", keyOption, SECOND), run.getFileName() + " is damaged");

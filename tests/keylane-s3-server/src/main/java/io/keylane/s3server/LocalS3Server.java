@@ -43,11 +43,13 @@ public final class LocalS3Server {
     private final AtomicLong sentBytes = new AtomicLong();
     private volatile RequestHook hook = (key, isWrite) -> {};
 
-    /** With {@code port} 0, the operating system selects one. */
+    /** With {@code port} 0, the operating system selects one. Several servers may have the same {@code directory}. */
     public LocalS3Server(Path directory, int port) throws Exception {
         this.directory = Files.createDirectories(directory);
         var store = new ObservedStore(directory);
-        store.createContainer(CreateBucketRequest.builder().bucket(BUCKET).build());
+        if (Files.notExists(getPath(""))) {
+            store.createContainer(CreateBucketRequest.builder().bucket(BUCKET).build());
+        }
         proxy = S3Proxy.builder()
                 .blobStore(store)
                 .endpoint(URI.create("http://127.0.0.1:" + port))
@@ -87,7 +89,7 @@ public final class LocalS3Server {
         return List.of("s3.endpoint=" + getEndpoint(), "s3.region=" + REGION, "s3.credentials-file=" + credentialsFile);
     }
 
-    private String getEndpoint() {
+    public String getEndpoint() {
         return "http://127.0.0.1:" + proxy.getPort();
     }
 

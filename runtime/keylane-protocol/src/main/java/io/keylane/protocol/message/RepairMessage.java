@@ -260,13 +260,31 @@ public sealed interface RepairMessage extends Message {
             byte[] dataKey)
             implements RepairMessage {}
 
+    /**
+     * A tool asks a node to read an object and check its run. It repeats this, and gets the responses, as for an upload.
+     *
+     * @param dataKey empty without encryption
+     */
+    record RunVerificationRequest(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            long runId,
+            String bucket,
+            String key,
+            long byteCount,
+            byte[] dataKey)
+            implements RepairMessage {}
+
     enum UploadState {
         RUNNING,
         COMPLETE,
         /** The node has no intact run at the pin. */
         UNAVAILABLE,
         /** A request to the object storage has failed. */
-        FAILED
+        FAILED,
+        /** The object of a verification does not have the intact run. */
+        DAMAGED
     }
 
     /**

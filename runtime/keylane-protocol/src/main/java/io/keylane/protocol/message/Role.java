@@ -72,6 +72,7 @@ public enum Role {
                     RepairMessage.PinnedRunRequest.class,
                     RepairMessage.PinnedDigestRequest.class,
                     RepairMessage.RunUploadRequest.class,
+                    RepairMessage.RunVerificationRequest.class,
                     RepairMessage.RunRedirect.class,
                     RepairMessage.RestoreOffer.class),
             new Rule(Set.of(STORAGE, ADMIN), RepairMessage.class, RunMessage.class),

@@ -49,11 +49,15 @@ final class BackupServer {
             return;
         }
         context.computeResult(context.getCopyLoop(), () -> readSnapshot(snapshot, request), response -> {
-            long delayNanos = throttle.getDelayNanos(context.getNanos());
             RunPage page = response.page();
-            throttle.recordUsage(page == null ? 0 : page.countBytes(), context.getNanos());
-            context.schedule(delayNanos, () -> responseHandler.accept(response));
+            paceTransfer(page == null ? 0 : page.countBytes(), () -> responseHandler.accept(response));
         });
+    }
+
+    void paceTransfer(long byteCount, Runnable continuation) {
+        long delayNanos = throttle.getDelayNanos(context.getNanos());
+        throttle.recordUsage(byteCount, context.getNanos());
+        context.schedule(delayNanos, continuation);
     }
 
     void handleDigestRequest(String tool, PinnedDigestRequest request) {

@@ -11,6 +11,7 @@ import io.keylane.protocol.message.RepairMessage.RestoreOffer;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
 import io.keylane.protocol.message.RepairMessage.RunRedirect;
 import io.keylane.protocol.message.RepairMessage.RunUploadRequest;
+import io.keylane.protocol.message.RepairMessage.RunVerificationRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentResponse;
 import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
@@ -75,7 +76,7 @@ public final class JobRepair {
         this.snapshotClient = new SnapshotClient(context, job, control, peers, logClient, throttles.incoming, repairs);
         this.snapshotServer = new SnapshotServer(context, job, throttles.outgoing);
         this.backupServer = new BackupServer(context, job, throttles.backups, throttles.backupDigests);
-        this.uploads = new RunUploads(context, backupServer::readRuns);
+        this.uploads = new RunUploads(context, backupServer::readRuns, backupServer::paceTransfer);
         this.fetcher = new RunFetcher(context, snapshotClient::handleRuns);
     }
 
@@ -98,6 +99,8 @@ public final class JobRepair {
         } else if (message instanceof PinnedRunRequest request) {
             backupServer.readRuns(request, response -> context.sendMessage(peer, response));
         } else if (message instanceof RunUploadRequest request) {
+            uploads.handleRequest(peer, request);
+        } else if (message instanceof RunVerificationRequest request) {
             uploads.handleRequest(peer, request);
         } else if (message instanceof RunRedirect redirect) {
             fetcher.handleRedirect(peer, redirect);

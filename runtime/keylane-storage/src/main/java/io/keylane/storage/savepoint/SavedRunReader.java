@@ -5,11 +5,15 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.Availability;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.storage.object.ByteRanges;
+import io.keylane.storage.object.ObjectName;
+import io.keylane.storage.object.ObjectPrefetcher;
+import io.keylane.storage.object.ObjectStoreAccess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,12 @@ public final class SavedRunReader implements Closeable {
         this.name = name;
         this.ranges = ranges;
         this.codec = codec;
+    }
+
+    public static SavedRunReader openObject(ObjectStoreAccess access, ObjectName name, long byteCount, RunCodec codec) {
+        var prefetcher = new ObjectPrefetcher(access);
+        prefetcher.setSequence(Map.of(name, byteCount));
+        return new SavedRunReader(name.toString(), prefetcher.openObject(name), codec);
     }
 
     /** Passes on the parts before the first damaged, unreadable or incomplete one. */

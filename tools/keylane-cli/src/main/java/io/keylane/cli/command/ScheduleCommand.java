@@ -8,6 +8,7 @@ import io.keylane.kafka.KafkaTopics;
 import io.keylane.node.StartupException;
 import io.keylane.node.config.SettingParsers;
 import io.keylane.storage.object.ObjectStoreException;
+import io.keylane.transfer.savepoint.NodeVerifier;
 import io.keylane.transfer.savepoint.PortableOffsets;
 import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.SavepointAddress;
@@ -123,10 +124,12 @@ final class ScheduleCommand implements Callable<Integer> {
                 manifest.checkpoint(), round.storage(), writer.getCopiedBytes());
         List<String> failures =
                 new ArrayList<>(graph == null ? List.of() : PortableOffsets.listRestoreFailures(graph, manifest));
-        failures.addAll(series.deleteExpired(round, keptCount, expired -> {
-            new RegisteredSavepoints(client, manifest.job()).deleteSavepoint(expired);
-            System.out.printf("Deleted %s.%n", expired);
-        }));
+        try (NodeVerifier verifier = writer.openVerifier()) {
+            failures.addAll(series.deleteExpired(round, keptCount, verifier, expired -> {
+                new RegisteredSavepoints(client, manifest.job()).deleteSavepoint(expired);
+                System.out.printf("Deleted %s.%n", expired);
+            }));
+        }
         if (interval == null && !failures.isEmpty()) {
             throw new StartupException(String.join(System.lineSeparator(), failures));
         }

@@ -59,7 +59,7 @@ final class RunDownloader implements RunTransfer {
     }
 
     @Override
-    public void shareBaseRuns(Set<Long> runIds) throws IOException {
+    public void shareBaseRuns(Set<Long> runIds, RunVerifier objectVerifier) throws IOException {
         if (base != null) {
             base.linkFiles(directory, runIds);
         }

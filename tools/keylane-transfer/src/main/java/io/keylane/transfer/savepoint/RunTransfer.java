@@ -16,9 +16,11 @@ interface RunTransfer {
      */
     void beginAttempt(PinnedRuns pin) throws IOException;
 
-    /** Only the command that began the creation calls this, once the savepoint is registered. It shares only {@code runIds}, since the
-     * other runs of the base may have erased entries, which an interrupted savepoint would keep. */
-    default void shareBaseRuns(Set<Long> runIds) throws IOException {}
+    /**
+     * Only the command that began the creation calls this, once the savepoint is registered. It shares only {@code runIds}, since the other runs
+     * of the base may have erased entries, which an interrupted savepoint would keep. {@link #saveRun} passes shared objects to {@code objectVerifier}.
+     */
+    void shareBaseRuns(Set<Long> runIds, RunVerifier objectVerifier) throws IOException;
 
     default void beginShards() throws IOException {}
 

@@ -10,12 +10,11 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Has the storage nodes upload the runs that a {@link RunPool} lacks. It reads each object that it shares, and replaces a damaged one. */
+/** Has the storage nodes upload the runs that a {@link RunPool} lacks. It has each object verified that it shares, and replaces a damaged one. */
 final class RunUploader implements RunTransfer {
-    private static final int STREAMS_PER_NODE = 6;
+    static final int STREAMS_PER_NODE = 6;
 
     private record PoolObject(String name, long byteCount, boolean isVerified) {}
 
@@ -23,12 +22,10 @@ final class RunUploader implements RunTransfer {
     private final BucketCreation creation;
     private final Map<String, PoolObject> objectsByContentId = new ConcurrentHashMap<>();
 
-    /** Each verification holds the blocks that it prefetches. */
-    private final Semaphore verificationPermits;
+    private RunVerifier verifier = RunVerifier.LOCAL;
 
-    RunUploader(BucketCreation creation) throws IOException {
+    RunUploader(BucketCreation creation) {
         savepoint = creation.savepoint;
-        verificationPermits = new Semaphore(savepoint.getReaderCount());
         this.creation = creation;
     }
 
@@ -39,7 +36,8 @@ final class RunUploader implements RunTransfer {
     }
 
     @Override
-    public void shareBaseRuns(Set<Long> runIds) throws IOException {
+    public void shareBaseRuns(Set<Long> runIds, RunVerifier objectVerifier) throws IOException {
+        verifier = objectVerifier;
         addObjects(creation.shareBaseRuns(runIds));
     }
 
@@ -75,15 +73,12 @@ final class RunUploader implements RunTransfer {
     }
 
     private boolean verifyObject(int shard, SavedRun run) throws IOException {
-        verificationPermits.acquireUninterruptibly();
         try {
-            savepoint.verifyRun(shard, run, creation.getNames().key(), byteCount -> {});
+            verifier.verifyRun(savepoint, shard, run, creation.getNames().key());
             return true;
         } catch (StartupException | ObjectStoreException exception) {
             System.err.printf("%s. Copying its run from the cluster.%n", exception.getMessage());
             return false;
-        } finally {
-            verificationPermits.release();
         }
     }
 }

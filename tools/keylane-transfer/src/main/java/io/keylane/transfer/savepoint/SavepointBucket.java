@@ -4,7 +4,6 @@ import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.node.StartupException;
 import io.keylane.storage.object.ObjectName;
-import io.keylane.storage.object.ObjectPrefetcher;
 import io.keylane.storage.object.ObjectStore;
 import io.keylane.storage.object.ObjectStore.MultipartUpload;
 import io.keylane.storage.object.ObjectStore.VersionedContent;
@@ -166,11 +165,11 @@ final class SavepointBucket extends SavepointStorage {
 
     @Override
     SavedRunReader openRun(int shard, SavedRun run, DataKey key) throws IOException {
-        ObjectName name = getRunName(shard, run);
-        var prefetcher = new ObjectPrefetcher(access.objectStore());
-        prefetcher.setSequence(Map.of(name, run.fileBytes()));
-        return new SavedRunReader(
-                name.toString(), prefetcher.openObject(name), new RunCodec(run.parseId(), key.bytes()));
+        return SavedRunReader.openObject(
+                access.objectStore(),
+                getRunName(shard, run),
+                run.fileBytes(),
+                new RunCodec(run.parseId(), key.bytes()));
     }
 
     @Override

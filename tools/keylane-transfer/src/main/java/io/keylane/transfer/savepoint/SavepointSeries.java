@@ -95,10 +95,10 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
      *
      * @return a message for each savepoint that could not be deleted, which does not affect the others
      */
-    public List<String> deleteExpired(Round round, int keptCount, Deleter deleter) {
+    public List<String> deleteExpired(Round round, int keptCount, RunVerifier runVerifier, Deleter deleter) {
         List<String> expiredNames;
         try {
-            expiredNames = listExpired(round, keptCount);
+            expiredNames = listExpired(new SeriesVerifier(round, runVerifier), keptCount);
         } catch (IOException | UncheckedIOException exception) {
             return List.of("Cannot list the savepoints in %s: %s"
                     .formatted(parent, ObjectStoreException.describeFailure(exception)));
@@ -120,9 +120,8 @@ public record SavepointSeries(SavepointStorage parent, String jobInstanceId) {
     }
 
     /** Verifies no savepoint once too few remain for any to expire. */
-    private List<String> listExpired(Round round, int keptCount) throws IOException {
+    private List<String> listExpired(SeriesVerifier verifier, int keptCount) throws IOException {
         List<String> names = listNames();
-        var verifier = new SeriesVerifier(round);
         int missingCount = keptCount;
         for (int index = 0; index + missingCount < names.size(); index++) {
             if (verifier.isValid(parent.resolveChild(names.get(index))) && --missingCount == 0) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -36,6 +37,8 @@ public final class SavepointWriter {
 
     /** The only job instance that may be saved. It is null until the first pin, unless the savepoint belongs to a series. */
     private @Nullable String jobInstanceId;
+
+    private @Nullable PinnedCheckpoint lastPin;
 
     /**
      * The savepoint shares the unchanged runs of that in {@code baseStorage}. Each {@link TransferAssistant} of {@code
@@ -83,6 +86,12 @@ public final class SavepointWriter {
         }
     }
 
+    /** Uses the storage nodes of the saved checkpoint. */
+    public NodeVerifier openVerifier() {
+        PinnedCheckpoint pin = Objects.requireNonNull(lastPin);
+        return new NodeVerifier(client.getAccess(), pin.jobId(), pin.placement());
+    }
+
     /** Returns the size of what came from the storage nodes. */
     public long getCopiedBytes() {
         return copiedBytes.get();
@@ -119,8 +128,12 @@ public final class SavepointWriter {
         new RegisteredSavepoints(client, jobName).registerSavepoint(storage, pin.jobInstanceId(), pin.checkpoint());
         requireNoNewErasure(pin.checkpoint());
         long creationEpochMillis = System.currentTimeMillis();
-        creation.transfer().shareBaseRuns(copier.listReusableRunIds());
-        SavepointRuns runs = copyShards(plan, copier).toSavepointRuns(creation.key());
+        lastPin = pin;
+        SavepointRuns runs;
+        try (NodeVerifier verifier = openVerifier()) {
+            creation.transfer().shareBaseRuns(copier.listReusableRunIds(), verifier);
+            runs = copyShards(plan, copier).toSavepointRuns(creation.key());
+        }
         return new SavepointManifest(
                 jobName,
                 pin.jobInstanceId(),

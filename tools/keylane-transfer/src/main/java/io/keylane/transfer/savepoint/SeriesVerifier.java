@@ -13,11 +13,13 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Decides which savepoints of a {@link SavepointSeries} can be restored. It reads a run once, however many of them share it. Not thread-safe. */
 final class SeriesVerifier {
     private final SavepointSeries.Round round;
+    private final RunVerifier runVerifier;
     private final Set<Object> verifiedRunIdentities = ConcurrentHashMap.newKeySet();
 
     /** {@code round} has just succeeded. */
-    SeriesVerifier(SavepointSeries.Round round) {
+    SeriesVerifier(SavepointSeries.Round round, RunVerifier runVerifier) {
         this.round = round;
+        this.runVerifier = runVerifier;
     }
 
     /** Returns false, and prints the cause, unless {@code storage} is proven to be an intact savepoint of the series' job instance. */
@@ -49,13 +51,13 @@ final class SeriesVerifier {
                 tasks.add(() -> {
                     Object identity = storage.readRunIdentity(runShard, run);
                     if (!sharedRuns.contains(run) && !verifiedRunIdentities.contains(identity)) {
-                        storage.verifyRun(runShard, run, source.key(), byteCount -> {});
+                        runVerifier.verifyRun(storage, runShard, run, source.key());
                     }
                     verifiedRunIdentities.add(identity);
                 });
             }
         }
-        Futures.runTasks(tasks, storage.getReaderCount());
+        Futures.runTasks(tasks, runVerifier.getStreamCount(storage));
     }
 
     /** The round has read those that it shares. */

@@ -70,7 +70,7 @@ class BucketUpdateTest {
     void keepsSharedRunWhenBaseIsDeletedDuringIncrement() throws IOException {
         SavepointManifest manifest = createSavepoint(first);
         SavepointUpdate.Creation creation = beginAttempt(second, SavepointBase.readBase(first));
-        creation.transfer().shareBaseRuns(SavepointBase.readBase(first).runs().listRunIds(0));
+        creation.transfer().shareBaseRuns(SavepointBase.readBase(first).runs().listRunIds(0), RunVerifier.LOCAL);
 
         first.deleteSavepoint();
         creation.update().commitManifest(manifest);
@@ -177,10 +177,10 @@ class BucketUpdateTest {
     void keepsRunsOfBaseForInterruptedIncrementOnlyIfItNeedsThem() throws IOException {
         createSavepoint(first);
         SavepointUpdate.Creation creation = beginAttempt(second, SavepointBase.readBase(first));
-        creation.transfer().shareBaseRuns(Set.of());
+        creation.transfer().shareBaseRuns(Set.of(), RunVerifier.LOCAL);
         assertThat(first.listIncompleteSharers()).isEmpty();
 
-        creation.transfer().shareBaseRuns(SavepointBase.readBase(first).runs().listRunIds(0));
+        creation.transfer().shareBaseRuns(SavepointBase.readBase(first).runs().listRunIds(0), RunVerifier.LOCAL);
 
         assertThat(first.listIncompleteSharers()).singleElement().hasToString(second.toString());
     }

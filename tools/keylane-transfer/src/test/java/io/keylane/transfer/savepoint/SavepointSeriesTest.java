@@ -124,8 +124,8 @@ class SavepointSeriesTest {
         Path oldest = getPath(addSavepoint(NOW, SHARED_RUN));
         Files.createFile(getPath(addSavepoint(NOW, SHARED_RUN)).resolve("NOTES.txt"));
 
-        List<String> failures =
-                series.deleteExpired(addSavepoint(NOW, SHARED_RUN), 1, SavepointStorage::deleteSavepoint);
+        List<String> failures = series.deleteExpired(
+                addSavepoint(NOW, SHARED_RUN), 1, RunVerifier.LOCAL, SavepointStorage::deleteSavepoint);
 
         assertThat(failures).singleElement().asString().contains("NOTES.txt");
         assertThat(oldest).doesNotExist();
@@ -155,7 +155,8 @@ class SavepointSeriesTest {
 
     private List<Path> listExpired(Round round, int keptCount) {
         List<Path> expired = new ArrayList<>();
-        assertThat(series.deleteExpired(round, keptCount, storage -> expired.add(Path.of(storage.toString()))))
+        assertThat(series.deleteExpired(
+                        round, keptCount, RunVerifier.LOCAL, storage -> expired.add(Path.of(storage.toString()))))
                 .isEmpty();
         return expired;
     }

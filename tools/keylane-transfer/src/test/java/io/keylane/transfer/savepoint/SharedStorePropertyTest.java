@@ -153,7 +153,8 @@ class SharedStorePropertyTest {
         SavepointSeries.Round round = series.planRound(Instant.EPOCH.plusSeconds(savepointsByEpoch.size()));
         createSavepoint(round.storage(), round.base());
         checkInvariants();
-        series.deleteExpired(round, KEPT_COUNT, storage -> deleteSavepoint(client, getName(storage), false));
+        series.deleteExpired(
+                round, KEPT_COUNT, RunVerifier.LOCAL, storage -> deleteSavepoint(client, getName(storage), false));
     }
 
     private void deleteSavepoint(MemoryObjectStore client, String name, boolean isByOperator) throws IOException {

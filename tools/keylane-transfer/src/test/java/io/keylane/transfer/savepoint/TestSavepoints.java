@@ -199,7 +199,7 @@ public final class TestSavepoints {
             throws IOException {
         Set<Long> runIds = runs.stream().map(run -> run.summary.runId()).collect(Collectors.toSet());
         creation.transfer().beginAttempt(new TestPin(epoch, runIds));
-        creation.transfer().shareBaseRuns(runIds);
+        creation.transfer().shareBaseRuns(runIds, RunVerifier.LOCAL);
         creation.transfer().beginShards();
         List<SavedRun> savedRuns = new ArrayList<>();
         for (TestRun run : runs) {
